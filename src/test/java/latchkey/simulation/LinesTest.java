@@ -11,14 +11,13 @@ import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Outcome.SIGN_IN_EXPIRED;
 import static latchkey.simulation.world.Population.ALICE;
-import static latchkey.simulation.world.Population.BACKUP;
-import static latchkey.simulation.world.Population.BOB;
 import static latchkey.simulation.world.Population.ROUTER;
 import static latchkey.simulation.world.Population.SWITCH;
 import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Map;
 import java.util.stream.Stream;
 import latchkey.model.Device;
@@ -29,122 +28,19 @@ import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Server;
-import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 
-/** How commands find their login, and how a line is barred and opened again. */
+/** How commands find their login, and which logins share a line. */
 class LinesTest {
-  @InWorlds
-  void aRevokedLoginBarsASharedLineUntilEveryShellOnItHasStopped(long seed) {
-    var world = World.threeRegions(seed);
-    var west = world.region(WEST);
-    var alice = west.signIn(ALICE);
-    var revoked = west.logIn(alice, SWITCH);
-    var beside = west.logIn(alice, SWITCH);
-
-    assertThat(west.revoke(revoked)).isEqualTo(SAVED);
-    world.runFor(ofSeconds(2));
-    assertThat(revoked.run("show version")).isEqualTo(BARRED);
-    assertThat(beside.run("show version")).isEqualTo(BARRED);
-    assertThat(west.logIn(BOB, SWITCH).run("show version")).isEqualTo(PERMITTED);
-
-    assertThat(beside.stop()).isEqualTo(DONE);
-    assertThat(beside.stopAt(world.server(WEST, 1).server()).await()).isEqualTo(DONE);
-    assertThat(west.connectAs(ALICE, alice, SWITCH).redeem()).isEqualTo(BARRED);
-
-    assertThat(revoked.stop()).isEqualTo(DONE);
-    var next = west.logIn(alice, SWITCH);
-    assertThat(next.name()).isEqualTo(ALICE);
-    assertThat(next.run("show version")).isEqualTo(PERMITTED);
-  }
-
-  @InWorlds
-  void eachBarredNameGivesWayToTheNextNumberUntilItsShellsHaveStopped(long seed) {
-    var world = World.threeRegions(seed);
-    var west = world.region(WEST);
-    var alice = west.signIn(ALICE);
-    var first = west.logIn(alice, SWITCH);
-    assertThat(west.revoke(first)).isEqualTo(SAVED);
-    var second = west.logIn(alice, SWITCH);
-    assertThat(west.revoke(second)).isEqualTo(SAVED);
-    var third = west.logIn(alice, SWITCH);
-
-    assertThat(Stream.of(first, second, third).map(Shell::name))
-        .containsExactly("alice", "alice+1", "alice+2");
-    assertThat(first.run("show version")).isEqualTo(REVOKED);
-    assertThat(second.run("show version")).isEqualTo(REVOKED);
-    assertThat(third.run("show version")).isEqualTo(PERMITTED);
-
-    assertThat(second.stop()).isEqualTo(DONE);
-    assertThat(west.connect(alice, SWITCH).name()).isEqualTo("alice+1");
-    assertThat(first.stop()).isEqualTo(DONE);
-    assertThat(west.connect(alice, SWITCH).name()).isEqualTo(ALICE);
-  }
-
-  @InWorlds
-  void aRestartEndsTheBoxsShellsAndALateCopyOfItEndsNoNewerOne(long seed) {
-    var world = World.threeRegions(seed);
-    var west = world.region(WEST);
-    var alice = west.signIn(ALICE);
-    var before = west.logIn(alice, SWITCH);
-    assertThat(west.revoke(before)).isEqualTo(SAVED);
-    world.runFor(ofSeconds(2));
-    Box box = before.login().box();
-
-    Box.Restart restart = box.restart(world);
-    assertThat(box.announce(restart, west.server()).await()).isEqualTo(DONE);
-    var after = west.logIn(alice, SWITCH);
-    assertThat(after.name()).isEqualTo(ALICE);
-
-    assertThat(west.revoke(after)).isEqualTo(SAVED);
-    assertThat(box.announce(restart, west.server()).await()).isEqualTo(DONE);
-    assertThat(west.connectAs(ALICE, alice, SWITCH).redeem()).isEqualTo(BARRED);
-  }
-
-  @InWorlds
-  void aRestartEndsAShellWithNoStartOnceALaterLoginHasStartedBeforeIt(long seed) {
-    var world = World.threeRegions(seed);
-    var west = world.region(WEST);
-    var unannounced = west.connect(west.signIn(BACKUP), SWITCH);
-    assertThat(unannounced.redeem()).isEqualTo(ACCEPTED);
-    assertThat(west.revoke(unannounced)).isEqualTo(SAVED);
-    world.runFor(ofSeconds(2));
-    west.logIn(BOB, SWITCH);
-    world.runFor(ofSeconds(2));
-    Box box = world.history().box(SWITCH);
-
-    assertThat(box.announce(box.restart(world), west.server()).await()).isEqualTo(DONE);
-
-    assertThat(west.connect(west.signIn(BACKUP), SWITCH).name()).isEqualTo(BACKUP);
-  }
-
-  @InWorlds
-  void butALateRestartEndsNoneThatLoggedInAfterIt(long seed) {
-    var world = World.threeRegions(seed);
-    var west = world.region(WEST);
-    west.logIn(BOB, SWITCH);
-    world.runFor(ofSeconds(2));
-    Box box = world.history().box(SWITCH);
-    Box.Restart restart = box.restart(world);
-    var unannounced = west.connect(west.signIn(BACKUP), SWITCH);
-    assertThat(unannounced.redeem()).isEqualTo(ACCEPTED);
-    world.runFor(ofSeconds(2));
-    west.logIn(ALICE, SWITCH);
-
-    assertThat(box.announce(restart, west.server()).await()).isEqualTo(DONE);
-
-    assertThat(west.revoke(unannounced)).isEqualTo(SAVED);
-    assertThat(west.connect(west.signIn(BACKUP), SWITCH).name()).isEqualTo(BACKUP + "+1");
-  }
-
   @InWorlds
   void commandsThatReachAColdServerTogetherEachGetTheirOwnLinesAnswer(long seed) {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);
     var alice = west.signIn(ALICE);
-    var shells = Stream.generate(() -> west.logIn(alice, ROUTER)).limit(4).toList();
+    var shells =
+        new ArrayList<>(Stream.generate(() -> west.logIn(alice, ROUTER)).limit(4).toList());
     assertThat(west.revoke(shells.get(1))).isEqualTo(SAVED);
-    assertThat(shells.get(2).stop()).isEqualTo(DONE);
+    shells.set(2, west.connect(alice, ROUTER));
     world.runFor(ofSeconds(2));
     Server cold = world.server(WEST, 1).server();
 
@@ -155,22 +51,7 @@ class LinesTest {
   }
 
   @InWorlds
-  void closingABarredLineLiftsTheBar(long seed) {
-    var world = World.threeRegions(seed);
-    var west = world.region(WEST);
-    var alice = west.signIn(ALICE);
-    var revoked = west.logIn(alice, SWITCH);
-    assertThat(west.revoke(revoked)).isEqualTo(SAVED);
-    assertThat(west.connectAs(ALICE, alice, SWITCH).redeem()).isEqualTo(BARRED);
-
-    assertThat(west.closeLineOf(revoked)).isEqualTo(DONE);
-
-    assertThat(revoked.run("show version")).isEqualTo(NO_LOGIN);
-    assertThat(west.connectAs(ALICE, alice, SWITCH).redeem()).isEqualTo(ACCEPTED);
-  }
-
-  @InWorlds
-  void catchingUpThroughALockThatIsOverBarsNoLine(long seed) {
+  void catchingUpThroughALockThatIsOverEndsNoLogin(long seed) {
     var world = World.threeRegions(seed);
     var east = world.region(EAST);
     world.cutOff(WEST);
@@ -274,31 +155,18 @@ class LinesTest {
   }
 
   @InWorlds
-  void everySpellingOfANumberedNameIsTheSameLine(long seed) {
+  void everySpellingOfATaggedNameIsTheSameLine(long seed) {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);
     var alice = west.signIn(ALICE);
-    var usual = west.open(west.connectAs("alice+1", alice, SWITCH));
-    var forLinux = west.open(west.connectAs("_alice.1", alice, SWITCH));
+    var usual = west.logIn(alice, SWITCH);
+    var forLinux = west.open(west.connectAs("_" + usual.name().replace('+', '.'), alice, SWITCH));
     assertThat(forLinux.run("show version")).isEqualTo(PERMITTED);
 
     assertThat(west.revoke(usual)).isEqualTo(SAVED);
 
-    assertThat(usual.run("show version")).isEqualTo(BARRED);
-    assertThat(forLinux.run("show version")).isEqualTo(BARRED);
-  }
-
-  @InWorlds
-  void aStopClosesTheLineAtOnceHereAndWithinFiveSecondsElsewhere(long seed) {
-    var world = World.threeRegions(seed);
-    var shell = world.region(WEST).logIn(ALICE, SWITCH);
-    assertThat(world.server(WEST, 1).run(shell, "show version")).isEqualTo(PERMITTED);
-
-    assertThat(shell.stop()).isEqualTo(DONE);
-
-    assertThat(shell.run("show version")).isEqualTo(NO_LOGIN);
-    world.runFor(ofSeconds(5));
-    assertThat(world.server(WEST, 1).run(shell, "show version")).isEqualTo(NO_LOGIN);
+    assertThat(usual.run("show version")).isIn(REVOKED, BARRED);
+    assertThat(forLinux.run("show version")).isIn(REVOKED, BARRED);
   }
 
   @InWorlds

@@ -2,6 +2,8 @@ package latchkey.simulation;
 
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.ACCEPTED;
+import static latchkey.simulation.world.Outcome.BARRED;
 import static latchkey.simulation.world.Outcome.DONE;
 import static latchkey.simulation.world.Outcome.NO_LOGIN;
 import static latchkey.simulation.world.Outcome.PERMITTED;
@@ -22,9 +24,8 @@ import latchkey.model.Mark;
 import latchkey.model.Subject;
 import latchkey.simulation.world.Holder;
 import latchkey.simulation.world.World;
-import latchkey.store.shells.LineLogins;
 
-/** An engineer's logout revokes and a job's expires. An expired sign-in can do nothing else. */
+/** A logout ends its own logins, and retires no name. An expired sign-in can do nothing else. */
 class LogoutTest {
   /** With these settings a mark is dropped within three minutes. */
   static final Map<String, String> NEAR_HORIZON =
@@ -54,12 +55,12 @@ class LogoutTest {
     assertThat(alice.logOut()).isEqualTo(SAVED);
 
     world.runFor(ofSeconds(2));
-    assertThat(shell.run("show version")).isEqualTo(REVOKED);
+    assertThat(shell.run("show version")).isEqualTo(NO_LOGIN);
     assertThat(alice.logOut()).as("it cannot fill the log").isEqualTo(REVOKED);
   }
 
   @InWorlds
-  void aJobsLogoutEndsItsSignInItsTokensAndItsLoginsAndBarsNothing(long seed) {
+  void aJobsLogoutEndsItsSignInItsTokensAndItsLoginsAndRetiresNothing(long seed) {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);
     var run = new Holder(west.server(), west.signIn(BACKUP));
@@ -73,9 +74,8 @@ class LogoutTest {
     assertThat(shells).allSatisfy(it -> assertThat(it.run("show version")).isEqualTo(NO_LOGIN));
     assertThat(run.logOut()).as("it cannot fill the log").isEqualTo(REVOKED);
     var next = west.logIn(BACKUP, SWITCH);
-    assertThat(next.name()).isEqualTo(BACKUP);
+    assertThat(west.connectAs(BACKUP, west.signIn(BACKUP), SWITCH).redeem()).isEqualTo(ACCEPTED);
     assertThat(next.run("show version")).isEqualTo(PERMITTED);
-    assertThat(next.stop()).isEqualTo(DONE);
     assertThat(shells.getLast().run("show version")).isEqualTo(NO_LOGIN);
   }
 
@@ -84,12 +84,13 @@ class LogoutTest {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);
     var longRun = new Holder(west.server(), west.signIn(BACKUP));
-    var lasting = west.logIn(longRun.signedIn(), SWITCH);
+    var lasting = west.open(west.connectAs(BACKUP, longRun.signedIn(), SWITCH));
 
     for (int runs = 0; runs < 3; runs++) {
       var run = new Holder(west.server(), west.signIn(BACKUP));
-      for (int logins = 0; logins < LineLogins.MAX_NAMED / 2; logins++) {
-        assertThat(west.logIn(run.signedIn(), SWITCH).stop()).isEqualTo(DONE);
+      for (int logins = 0; logins < 128; logins++) {
+        assertThat(west.open(west.connectAs(BACKUP, run.signedIn(), SWITCH)).stop())
+            .isEqualTo(DONE);
       }
       assertThat(run.logOut()).isEqualTo(SAVED);
       assertThat(lasting.run("show version")).isEqualTo(PERMITTED);
@@ -104,18 +105,18 @@ class LogoutTest {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);
     var run = new Holder(west.server(), west.signIn(BACKUP));
-    var stolen = west.logIn(run.signedIn(), SWITCH);
+    var stolen = west.open(west.connectAs(BACKUP, run.signedIn(), SWITCH));
     assertThat(run.logOut()).isEqualTo(SAVED);
     Mark another = Mark.revoke(new Subject(Subject.Kind.SIGN_IN, BACKUP, "", 7));
     assertThat(run.send(another)).isEqualTo(REVOKED);
 
     assertThat(run.send(Mark.revoke(run.signedIn().signIn().subject()))).isEqualTo(SAVED);
 
-    assertThat(west.logIn(BACKUP, SWITCH).name()).isEqualTo(BACKUP + "+1");
+    assertThat(west.connectAs(BACKUP, west.signIn(BACKUP), SWITCH).redeem()).isEqualTo(BARRED);
     assertThat(stolen.run("show version")).isEqualTo(REVOKED);
   }
 
-  /** Its shells may still be open, and only a mark bars their lines. */
+  /** Its shells may still be open, and only a revocation retires their names. */
   @InWorlds
   void aSignInFromBeforeTheHorizonStillGetsItsMark(long seed) {
     var world = World.threeRegions(seed, NEAR_HORIZON);
@@ -126,8 +127,7 @@ class LogoutTest {
     assertThat(west.server().view().marks().horizon())
         .isGreaterThan(alice.signedIn().signIn().epoch());
 
-    assertThat(alice.logOut()).isEqualTo(SAVED);
-
+    assertThat(alice.send(Mark.revoke(alice.signedIn().signIn().subject()))).isEqualTo(SAVED);
     assertThat(west.server().view().marks().names(alice.signedIn().signIn())).isTrue();
   }
 }

@@ -17,6 +17,7 @@ import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import latchkey.model.Device;
 import latchkey.model.Edit;
@@ -24,6 +25,7 @@ import latchkey.model.Platform;
 import latchkey.model.Subject;
 import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Close;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
@@ -41,12 +43,12 @@ class RevokedShellsTest {
           "login_lifetime", "8s");
 
   @InWorlds
-  void aCopyOfAnotherShellsStopLiftsNoBarHoweverLateItComes(long seed) {
+  void aCopyOfAnotherShellsStopRevivesNothingHoweverLateItComes(long seed) {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);
-    var unannounced = west.connect(west.signIn(BACKUP), SWITCH);
+    var unannounced = connect(west, BACKUP);
     assertThat(unannounced.redeem()).isEqualTo(ACCEPTED);
-    var good = west.logIn(BACKUP, SWITCH);
+    var good = west.open(connect(west, BACKUP));
     assertThat(west.revoke(unannounced)).isEqualTo(SAVED);
     assertThat(good.stop()).isEqualTo(DONE);
 
@@ -58,9 +60,9 @@ class RevokedShellsTest {
   }
 
   @InWorlds
-  void aStopWithNoClueOrAnUnknownTaskLiftsNoBar(long seed) {
+  void aStopWithNoClueOrAnUnknownTaskRevivesNothing(long seed) {
     var west = World.threeRegions(seed).region(WEST);
-    var stolen = west.logIn(BACKUP, SWITCH);
+    var stolen = west.open(connect(west, BACKUP));
     assertThat(west.revoke(stolen)).isEqualTo(SAVED);
 
     assertThat(stolen.strayStop("task_id=77", "elapsed_time=0", "service=shell")).isEqualTo(DONE);
@@ -72,7 +74,7 @@ class RevokedShellsTest {
   @InWorlds
   void norDoesOneThatIsGuessedToBeThatOfAShellWithNoStartRecord(long seed) {
     var west = World.threeRegions(seed).region(WEST);
-    var stolen = west.connect(west.signIn(BACKUP), SWITCH);
+    var stolen = connect(west, BACKUP);
     assertThat(stolen.redeem()).isEqualTo(ACCEPTED);
     assertThat(west.revoke(stolen)).isEqualTo(SAVED);
 
@@ -84,8 +86,8 @@ class RevokedShellsTest {
   @InWorlds
   void theStopOfALoginsSecondShellDoesNotCountForItsFirst(long seed) {
     var west = World.threeRegions(seed).region(WEST);
-    var stoppedAfter = west.logIn(BACKUP, SWITCH).another();
-    var stoppedBefore = west.logIn(DEPLOY, SWITCH).another();
+    var stoppedAfter = west.open(connect(west, BACKUP)).another();
+    var stoppedBefore = west.open(connect(west, DEPLOY)).another();
     assertThat(stoppedAfter.start()).isEqualTo(DONE);
     assertThat(stoppedBefore.start()).isEqualTo(DONE);
 
@@ -99,9 +101,9 @@ class RevokedShellsTest {
   }
 
   @InWorlds
-  void aSecondShellWhoseStartIsLostIsCountedByItsExec(long seed) {
+  void aSecondShellWhoseStartIsLostStaysDenied(long seed) {
     var west = World.threeRegions(seed).region(WEST);
-    var first = west.logIn(BACKUP, SWITCH);
+    var first = west.open(connect(west, BACKUP));
     var second = first.another();
     assertThat(first.exec()).isEqualTo(PERMITTED);
     assertThat(second.exec()).isEqualTo(PERMITTED);
@@ -113,11 +115,13 @@ class RevokedShellsTest {
   }
 
   @InWorlds
-  void theStopOfAShellFromBeforeACloseLiftsNoLaterBar(long seed) {
+  void theStopOfAShellFromBeforeACloseRevivesNoLaterOne(long seed) {
     var west = World.threeRegions(seed).region(WEST);
-    var earlier = west.logIn(BACKUP, SWITCH);
-    assertThat(west.closeLineOf(earlier)).isEqualTo(DONE);
-    var stolen = west.connect(west.signIn(BACKUP), SWITCH);
+    var earlier = west.open(connect(west, BACKUP));
+    assertThat(west.revoke(earlier)).isEqualTo(SAVED);
+    west.world().runFor(ofSeconds(2));
+    assertThat(Close.now(west, Subject.principal(BACKUP))).isEqualTo(SAVED);
+    var stolen = connect(west, BACKUP);
     assertThat(stolen.redeem()).isEqualTo(ACCEPTED);
     assertThat(west.revoke(stolen)).isEqualTo(SAVED);
 
@@ -127,14 +131,14 @@ class RevokedShellsTest {
   }
 
   @InWorlds
-  void aMarkBarsAShellWhoseLoginHadExpired(long seed) {
+  void aMarkShutsOutAShellWhoseLoginHadExpired(long seed) {
     var world = World.threeRegions(seed, SHORT_LIVES);
     var west = world.region(WEST);
-    var byPrincipal = west.logIn(BACKUP, SWITCH);
-    var byToken = west.logIn(DEPLOY, SWITCH);
-    var byLock = west.logIn(Population.MONITOR, SWITCH);
+    var byPrincipal = west.open(connect(west, BACKUP));
+    var byToken = west.open(connect(west, DEPLOY));
+    var byLock = west.open(connect(west, Population.MONITOR));
     world.runFor(ofSeconds(9));
-    west.logIn(DEPLOY, SWITCH);
+    west.open(connect(west, DEPLOY));
 
     assertThat(west.revoke(BACKUP)).isEqualTo(SAVED);
     assertThat(west.revoke(byToken)).isEqualTo(SAVED);
@@ -148,10 +152,10 @@ class RevokedShellsTest {
   }
 
   @InWorlds
-  void aMarkSavedDuringACutBarsAShellWhoseLoginExpiresBeforeItArrives(long seed) {
+  void aMarkSavedDuringACutShutsOutAShellWhoseLoginExpiresBeforeItArrives(long seed) {
     var world = World.threeRegions(seed, SHORT_LIVES);
     var west = world.region(WEST);
-    var stolen = west.logIn(BACKUP, SWITCH);
+    var stolen = west.open(connect(west, BACKUP));
     world.cutOff(WEST);
     world.runFor(ofSeconds(5));
     assertThat(world.region(EAST).revoke(stolen)).isEqualTo(SAVED);
@@ -164,10 +168,10 @@ class RevokedShellsTest {
   }
 
   @InWorlds
-  void aMarkThatIsSavedAndPrunedDuringACutStillBarsItsShell(long seed) {
+  void aMarkThatIsSavedAndPrunedDuringACutStillShutsOutItsShell(long seed) {
     var world = World.threeRegions(seed, SHORT_LIVES);
     var west = world.region(WEST);
-    var stolen = west.logIn(BACKUP, SWITCH);
+    var stolen = west.open(connect(west, BACKUP));
     world.cutOff(WEST);
     world.runFor(ofSeconds(5));
     assertThat(world.region(EAST).revoke(stolen)).isEqualTo(SAVED);
@@ -182,10 +186,10 @@ class RevokedShellsTest {
   }
 
   @InWorlds
-  void aBarOutlastsItsShellsSilenceAndItsMark(long seed) {
+  void aRetirementOutlastsItsShellsSilenceAndItsMark(long seed) {
     var world = World.threeRegions(seed, SHORT_LIVES);
     var west = world.region(WEST);
-    var stolen = west.logIn(BACKUP, SWITCH);
+    var stolen = west.open(connect(west, BACKUP));
     assertThat(west.revoke(stolen)).isEqualTo(SAVED);
     long index = world.history().changes.getLast().index();
 
@@ -237,10 +241,10 @@ class RevokedShellsTest {
   }
 
   @InWorlds
-  void aBarFollowsItsBoxThroughEachChangeOfItsRecord(long seed) {
+  void aRetirementFollowsItsBoxThroughEachChangeOfItsRecord(long seed) {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);
-    var stolen = west.logIn(BACKUP, SWITCH);
+    var stolen = west.open(connect(west, BACKUP));
     assertThat(west.revoke(stolen)).isEqualTo(SAVED);
     Device moved = Population.device(SWITCH.name(), SWITCH.prefix(), EAST, Platform.NXOS);
     Device renamed = Population.device("renamed", SWITCH.prefix(), EAST, Platform.NXOS);
@@ -273,22 +277,20 @@ class RevokedShellsTest {
     assertThat(west.apply(new Edit.PutDevice(shared))).isEqualTo(SAVED);
 
     staysDenied(stolen, west, shared);
-    assertThat(west.logIn(DEPLOY, shared).name()).isEqualTo(DEPLOY);
+    assertThat(west.connectAs(DEPLOY, west.signIn(DEPLOY), shared).redeem()).isEqualTo(ACCEPTED);
   }
 
   @InWorlds
-  void aShellsStopAtItsBoxsNewHomeBringsThePlainNameBack(long seed) {
+  void aConnectionThatHasNoSessionAtItsMarkGetsNoneLater(long seed) {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);
-    var shell = west.logIn(BACKUP, SWITCH);
-    Device moved = Population.device("moved", SWITCH.prefix(), EAST, Platform.NXOS);
-    assertThat(west.apply(new Edit.PutDevice(moved), new Edit.RemoveDevice(SWITCH.name())))
-        .isEqualTo(SAVED);
-    assertThat(west.connect(west.signIn(BACKUP), moved).name()).isNotEqualTo(BACKUP);
+    var first = west.open(connect(west, BACKUP));
+    assertThat(first.stop()).isEqualTo(DONE);
+    world.runFor(ofMinutes(3));
+    assertThat(west.revoke(first)).isEqualTo(SAVED);
 
-    assertThat(shell.stop()).isEqualTo(DONE);
-
-    assertThat(west.connect(west.signIn(BACKUP), moved).name()).isEqualTo(BACKUP);
+    staysDenied(first.another(), west, SWITCH);
+    assertThat(first.another().exec()).isIn(REVOKED, BARRED, NO_LOGIN);
   }
 
   @InWorlds
@@ -296,13 +298,14 @@ class RevokedShellsTest {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);
     var east = world.region(EAST);
-    var before = west.logIn(BACKUP, SWITCH);
+    var before = west.open(connect(west, BACKUP));
     world.cutOff(WEST);
     world.runFor(ofSeconds(5));
     Device moved = Population.device(SWITCH.name(), SWITCH.prefix(), EAST, Platform.NXOS);
     assertThat(east.apply(new Edit.PutDevice(moved))).isEqualTo(SAVED);
-    var during = west.logIn(BACKUP, SWITCH);
+    var during = west.open(connect(west, BACKUP));
 
+    assertThat(List.of(east.revoke(before), east.revoke(during))).containsOnly(SAVED);
     staysDenied(before, east, moved);
     staysDenied(during, east, moved);
 
@@ -310,6 +313,11 @@ class RevokedShellsTest {
     world.runFor(ofSeconds(10));
     staysDenied(before, west, moved);
     staysDenied(during, west, moved);
+  }
+
+  /** Types a new sign-in's token at the switch. */
+  Shell connect(Client client, String principal) {
+    return client.connect(client.signIn(principal), SWITCH);
   }
 
   /** Its user logs in afresh and can work, and tries the shell's own name as well. */

@@ -5,6 +5,7 @@ import static latchkey.simulation.Invariant.AN_UNSTOPPABLE_SHELL_IS_LISTED;
 import latchkey.simulation.world.Change;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Listing;
+import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 
 /** Holds a world to every {@link Invariant}: its servers as it runs, and its history at the end. */
@@ -44,26 +45,29 @@ public final class Checker {
   /** Each change must be saved or refused by now. */
   public void checkHistory() {
     History history = world.history();
-    Judge judge = newJudge();
+    sample();
+    Judge judge = Judge.of(world, truth);
     Revocations revocations = judge.revocations();
-    var bars = new Bars(judge);
+    var names = new Names(judge);
+    var lines = new Lines(judge, names);
     changes.checkHistory();
     localLocks.checkHistory(judge);
     history.changes.forEach(
         change -> change.attempts.forEach(attempt -> judge.servedInPeace(attempt, change)));
-    new CommandCheck(judge, bars).checkHistory();
-    new NameCheck(judge, bars).checkHistory();
-    new RedemptionCheck(judge, history, revocations, bars, world.tally()).checkHistory();
+    new CommandCheck(judge, names, lines).checkHistory();
+    new NameCheck(judge, names).checkHistory();
+    new RedemptionCheck(judge, history, revocations, names, lines, world.tally()).checkHistory();
     new SignInCheck(judge, history, revocations, world.tally()).checkHistory();
   }
 
-  /** For a login that has a shell open, which nothing can stop. */
-  public void checkListed(Listing listing) {
-    boolean listed =
-        listing.hasTheLogin()
-            || (listing.hasARowForItsShells()
-                && new Bars(newJudge()).mayBeUnnamed(listing.login(), world.scheduler().nowMs()));
-    world.tally().check(AN_UNSTOPPABLE_SHELL_IS_LISTED, listed, listing::toString);
+  /** For an open shell that nothing can stop. Only a stop that may pass for its own hides it. */
+  public void checkListed(Shell shell, Listing listing) {
+    world
+        .tally()
+        .check(
+            AN_UNSTOPPABLE_SHELL_IS_LISTED,
+            listing.hasTheLogin() || mayBeUnlisted(shell, listing),
+            listing::toString);
   }
 
   /** For when the world is about to leave what these checks assume. */
@@ -73,9 +77,9 @@ public final class Checker {
     world.servers().forEach(server -> server.afterEachStep(_ -> {}));
   }
 
-  private Judge newJudge() {
-    History history = world.history();
-    return new Judge(world, truth, new Revocations(history), new Moves(history), world.tally());
+  private boolean mayBeUnlisted(Shell shell, Listing listing) {
+    sample();
+    return new Listings(Judge.of(world, truth)).mayOmit(shell, listing);
   }
 
   private void keepSampling() {

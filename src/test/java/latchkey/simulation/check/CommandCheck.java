@@ -1,20 +1,20 @@
 package latchkey.simulation.check;
 
-import static latchkey.simulation.Invariant.A_LINE_ENDS_WITH_ITS_SHELLS;
-import static latchkey.simulation.Invariant.A_STOP_ENDS_NO_OTHER_SHELL;
+import static latchkey.simulation.Invariant.A_MARK_ENDS_NO_OTHER_SIGN_IN;
+import static latchkey.simulation.Invariant.A_PERMIT_NEEDS_A_LIVE_LOGIN;
+import static latchkey.simulation.Invariant.A_STOP_ENDS_NO_RIGHTS;
+import static latchkey.simulation.Invariant.EVERY_REFUSAL_HAS_A_CAUSE;
 import static latchkey.simulation.Invariant.P6_A_RUNNING_SERVER_IS_NEVER_SILENT;
 import static latchkey.simulation.Invariant.P6_NO_LOGIN_REVIVES_A_REVOKED_SHELL;
 import static latchkey.simulation.Invariant.P6_THE_REVOKED_ARE_DENIED;
-import static latchkey.simulation.world.Outcome.NO_LOGIN;
 
+import latchkey.simulation.Invariant;
 import latchkey.simulation.world.Attempt;
-import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Login;
-import latchkey.simulation.world.Move;
 import latchkey.simulation.world.Shell;
 
-/** P6 and P7 as a shell meets them, and the reason for each denial. */
-record CommandCheck(Judge judge, Bars bars) {
+/** P6 and P7 as a shell meets them, and the reason for each denial. An exec is like a command. */
+record CommandCheck(Judge judge, Names names, Lines lines) {
   /** Devices wait longer, and then many run the command. */
   private static final long ANSWER_MS = 2000;
 
@@ -30,29 +30,36 @@ record CommandCheck(Judge judge, Bars bars) {
   }
 
   private void check(Attempt<?> request, Shell shell) {
+    Login login = shell.login();
     checkAnswered(request, shell);
-    judge.served(request, shell.login());
+    judge.served(request, login);
     if (!request.outcome().isDecided()) {
       return;
     }
     judge.ceiling(request, shell);
-    LineHistory line = bars.lineOf(shell.login());
-    Box box = shell.login().box();
     long index = judge.truth().bindingIndex(request, request.endedMs());
-    if (line.isSurelyOver(request.beganMs(), request.endedMs(), index)
-        && !new Blackouts(judge).mayKeepRights(shell.login(), line, request, index)
-        && judge
-            .moves()
-            .of(box, request.endedMs())
-            .noneMatch(move -> move.kind != Move.Kind.NEW_ADDRESS && move.boxes.contains(box))) {
-      judge.denied(A_LINE_ENDS_WITH_ITS_SHELLS, request, shell);
-    }
     // An answer that comes when its shell is gone reaches nobody.
     if (request.endedMs() < shell.closedMs()) {
-      checkRevoked(request, shell, line, index);
-      if (request.endedMs() < line.earliestEndMs(shell.login())) {
-        checkGood(request, shell, line);
+      // A device that asks about no command is outside of P6.
+      if (!login.box().isJunos() && judge.revocations().surelyShutOut(login, index, request)) {
+        judge.denied(
+            hasASuccessor(login, request)
+                ? P6_NO_LOGIN_REVIVES_A_REVOKED_SHELL
+                : P6_THE_REVOKED_ARE_DENIED,
+            request,
+            shell);
+      } else if (request.endedMs() < lines.earliestEndMs(login)) {
+        judge
+            .tally()
+            .check(
+                atStakeIn(request, login),
+                request.outcome().isYes() || hasACause(request, login),
+                () -> request + " for " + shell);
       }
+    }
+    boolean live = lines.beside(login, request).anyMatch(it -> lines.mayBeLive(it, request, index));
+    if (!live && !judge.upgrade().mayPrecede(judge.views(request))) {
+      judge.denied(A_PERMIT_NEEDS_A_LIVE_LOGIN, request, shell);
     }
   }
 
@@ -69,61 +76,45 @@ record CommandCheck(Judge judge, Bars bars) {
     }
   }
 
-  /** A device that asks about commands has no excuse. */
-  private void checkRevoked(Attempt<?> request, Shell shell, LineHistory line, long index) {
-    if (judge.revocations().surelyKill(shell.mint(), index)) {
-      boolean tempted =
-          line.logins.stream()
-              .filter(other -> other.firstSentMs() <= request.endedMs())
-              .anyMatch(other -> !judge.revocations().mayKill(other.mint(), request.endedMs()));
-      if (shell.login().box().isJunos()
-          && line.mayHaveALiveLogin(request.beganMs(), request.endedMs(), index)) {
-        return; // Its exec does not say whose it is, and the line has no bar.
-      }
-      judge.denied(
-          tempted ? P6_NO_LOGIN_REVIVES_A_REVOKED_SHELL : P6_THE_REVOKED_ARE_DENIED,
-          request,
-          shell);
-    }
+  /** Whether its principal has logged in to its box since, under any name. */
+  private boolean hasASuccessor(Login login, Attempt<?> request) {
+    return judge.world().history().logins.stream()
+        .filter(other -> other.box() == login.box() && other.principal().equals(login.principal()))
+        .filter(other -> login.decidedMs() < other.decidedMs())
+        .filter(other -> other.decidedMs() <= request.beganMs())
+        .anyMatch(other -> other.firstDecided().outcome().isYes());
   }
 
-  private void checkGood(Attempt<?> request, Shell shell, LineHistory line) {
-    Login login = shell.login();
-    long byMs = request.endedMs();
-    if (judge
-        .moves()
-        .since(login.mint(), login.box(), request.markIndex(), byMs)
-        .anyMatch(move -> move.kind != Move.Kind.NEW_ADDRESS && move.boxes.contains(login.box()))) {
-      return;
+  /** What a denial with no cause would break. */
+  private Invariant atStakeIn(Attempt<?> request, Login login) {
+    var since = new Span(judge.redemptionViews(login).to(), request.markIndex());
+    if (names.isSurelyASignInName(login) && judge.retirements().revoke(login.principal(), since)) {
+      return A_MARK_ENDS_NO_OTHER_SIGN_IN;
     }
-    var evidence = new Evidence(judge.world().history());
-    boolean mayBeLost = line.mayHaveLostItsRights(shell, byMs) || evidence.mayBeCutOff(shell, byMs);
-    if (!mayBeLost && line.hasAnothersStop(shell, byMs)) {
-      judge
-          .tally()
-          .check(
-              A_STOP_ENDS_NO_OTHER_SHELL,
-              request.outcome() != NO_LOGIN,
-              () -> request + " for " + shell);
-    }
-    if (request.outcome().isYes()) {
-      return;
-    }
-    boolean cause =
-        switch (request.outcome()) {
-          case STALE -> true;
-          case REVOKED -> bars.mayDeny(login, byMs);
-          case BARRED -> bars.mayDeny(login, byMs) || bars.mayBarAClosedLine(login, byMs);
-          case LOCKED, DEVICE_LOCKED ->
-              judge.mayBeLocked(
-                  request.outcome(),
+    boolean stopped =
+        login.shells.stream()
+            .flatMap(shell -> shell.stops.stream())
+            .anyMatch(stop -> stop.endedMs() < request.beganMs());
+    return stopped ? A_STOP_ENDS_NO_RIGHTS : EVERY_REFUSAL_HAS_A_CAUSE;
+  }
+
+  private boolean hasACause(Attempt<?> denial, Login login) {
+    return switch (denial.outcome()) {
+      case STALE -> true;
+      case REVOKED, BARRED -> lines.mayBeMoved(login, denial) || lines.mayBeRevoked(login, denial);
+      case NO_LOGIN ->
+          lines.mayBeMoved(login, denial)
+              || lines.mayBeRevoked(login, denial)
+              || lines.mayBeForgotten(login, denial.endedMs());
+      case LOCKED, DEVICE_LOCKED ->
+          lines.mayBeMoved(login, denial)
+              || judge.mayBeLocked(
+                  denial.outcome(),
                   login.principal(),
-                  shell.mint().device(),
-                  request.markIndex(),
-                  byMs);
-          case NO_LOGIN -> mayBeLost;
-          default -> false;
-        };
-    judge.hasCause(request, cause, shell);
+                  login.mint().device(),
+                  denial.markIndex(),
+                  denial.endedMs());
+      default -> lines.mayBeMoved(login, denial);
+    };
   }
 }

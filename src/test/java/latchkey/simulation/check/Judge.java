@@ -23,7 +23,14 @@ import latchkey.simulation.world.Population;
 import latchkey.simulation.world.World;
 
 /** The rules that every kind of request has in common. */
-record Judge(World world, Truth truth, Revocations revocations, Moves moves, Tally tally) {
+record Judge(
+    World world,
+    Truth truth,
+    Inventory inventory,
+    Revocations revocations,
+    Retirements retirements,
+    Moves moves,
+    Tally tally) {
   /** A region is calm once it has had this long to elect leaders and renew leases. */
   private static final long SETTLING_MS = 5000;
 
@@ -34,6 +41,31 @@ record Judge(World world, Truth truth, Revocations revocations, Moves moves, Tal
 
   /** P12: how long one bad member may hold a request up. */
   private static final long HOLD_UP_MS = 2000;
+
+  /** Each change must be saved or refused by now. */
+  static Judge of(World world, Truth truth) {
+    History history = world.history();
+    var inventory = new Inventory(history);
+    var revocations = new Revocations(history, inventory);
+    var retirements = new Retirements(history, inventory, revocations);
+    return new Judge(
+        world, truth, inventory, revocations, retirements, new Moves(history), world.tally());
+  }
+
+  Upgrade upgrade() {
+    return new Upgrade(this);
+  }
+
+  /** A shard's view is no older than that of the server which asks it. */
+  Span views(Attempt<?> attempt) {
+    return new Span(attempt.markIndex(), truth.newestIndex(attempt.endedMs()));
+  }
+
+  /** Any copy that was sent before the first answer may be the one that was decided. */
+  Span redemptionViews(Login login) {
+    long from = Math.max(login.mint().attempt().markIndex(), RedemptionCheck.leastIndex(login));
+    return new Span(from, truth.newestIndex(login.decidedMs()));
+  }
 
   /** While its box moves, a request may need both the old home and the new one. */
   void served(Attempt<?> attempt, Login login) {
@@ -50,9 +82,10 @@ record Judge(World world, Truth truth, Revocations revocations, Moves moves, Tal
     }
   }
 
-  /** A start or stop record may be for a shell that only the box's old home knows of. */
+  /** Below level 5, a record may be for a shell that only the box's old home knows of. */
   void recorded(Attempt<?> attempt, Login login) {
-    if (moves.of(login.box(), attempt.endedMs()).findAny().isEmpty()) {
+    if (!upgrade().mayPrecede(views(attempt))
+        || moves.of(login.box(), attempt.endedMs()).findAny().isEmpty()) {
       served(attempt, login);
     } else if (attempt.outcome() != Outcome.UNKNOWN_BOX) {
       servedInPeace(attempt, login);

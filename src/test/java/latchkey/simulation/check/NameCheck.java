@@ -1,55 +1,161 @@
 package latchkey.simulation.check;
 
-import static latchkey.simulation.Invariant.A_FRESH_LOGIN_WORKS_BESIDE_A_BAR;
-import static latchkey.simulation.Invariant.EVERY_REFUSAL_HAS_A_CAUSE;
+import static latchkey.simulation.Invariant.A_MINT_OFFERS_ITS_PLATFORMS_NAME;
+import static latchkey.simulation.Invariant.A_RETIRED_NAME_IS_REFUSED;
+import static latchkey.simulation.Invariant.A_SIGN_IN_KEEPS_ITS_NAME;
+import static latchkey.simulation.Invariant.A_SIGN_IN_NAME_HAS_ONE_OWNER;
 import static latchkey.simulation.Invariant.THE_PLAIN_NAME_COMES_BACK;
 import static latchkey.simulation.world.Outcome.BARRED;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import latchkey.model.SignIn;
+import latchkey.simulation.Tally;
+import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Box;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Login;
 
-/** A mint's user name gets past every bar, and is the plain one unless a bar may stand. */
-record NameCheck(Judge judge, Bars bars) {
+/** The names that mints offer, and the names that logins and look-ups must not get through with. */
+final class NameCheck {
+  private record Owner(SignIn signIn, String device) {
+    Owner(History.Mint mint) {
+      this(mint.signIn(), mint.device().name());
+    }
+  }
+
+  private final Judge judge;
+  private final Names names;
+  private final Retirements retirements;
+  private final Tally tally;
+  private final Map<String, Owner> owners = new HashMap<>();
+  private final Map<Owner, History.Mint> lastMints = new HashMap<>();
+
+  NameCheck(Judge judge, Names names) {
+    this.judge = judge;
+    this.names = names;
+    retirements = judge.retirements();
+    tally = judge.tally();
+  }
+
   void checkHistory() {
     History history = judge.world().history();
     history.mints.stream().filter(mint -> mint.attempt().outcome().isYes()).forEach(this::check);
-    history.logins.stream().filter(login -> login.firstDecided() != null).forEach(this::check);
+    for (Login login : history.logins) {
+      if (login.firstDecided() != null) {
+        checkRedemption(login);
+      }
+      login.shells.stream()
+          .flatMap(shell -> shell.lookUps.stream())
+          .filter(lookUp -> lookUp.outcome().isDecided())
+          .forEach(lookUp -> checkLookUp(lookUp, login));
+    }
   }
 
   private void check(History.Mint mint) {
-    var attempt = mint.attempt();
+    Span views = judge.views(mint.attempt());
+    if (judge.upgrade().mayPrecede(views)) {
+      return;
+    }
     String principal = mint.signIn().principal();
+    String device = mint.device().name();
     Box box = judge.boxOf(mint);
-    if (!bars.mayBarThePlainName(mint, box)) {
-      judge
-          .tally()
-          .check(
-              followsARevokedShell(mint, box)
-                  ? THE_PLAIN_NAME_COMES_BACK
-                  : EVERY_REFUSAL_HAS_A_CAUSE,
-              attempt.value().user().equals(principal),
-              () -> "%s named %s on %s".formatted(attempt, attempt.value().user(), box));
+    boolean plain = mint.attempt().value().user().equals(principal);
+    boolean hasThePlainName =
+        !retirements.mayLackThePlainName(principal, device, views)
+            && !judge.upgrade().mayBarThePlainName(principal, box);
+    if (!names.mayShareLines(device, views)
+        || (hasThePlainName
+            && (box.isLinux() || names.isAlways(device, views, it -> !Names.sharesLines(it))))) {
+      tally.check(A_MINT_OFFERS_ITS_PLATFORMS_NAME, plain, inWords(mint));
+    } else if (!names.isAlways(device, views, Names::sharesLines)) {
+      return;
+    } else if (!names.mayOfferTheStandingName(mint)) {
+      checkSignInName(mint, views);
+    } else if (retirements.surelyLackThePlainName(principal, device, views)) {
+      tally.check(A_MINT_OFFERS_ITS_PLATFORMS_NAME, !plain, inWords(mint));
     }
   }
 
-  private void check(Login login) {
-    var first = login.firstDecided();
-    if (followsARevokedShell(login.mint(), login.box())
-        && !bars.mayBar(login, RedemptionCheck.leastIndex(login), first.endedMs())) {
-      judge
-          .tally()
-          .check(
-              A_FRESH_LOGIN_WORKS_BESIDE_A_BAR,
-              first.outcome() != BARRED,
-              () -> first + " for " + login);
+  private void checkSignInName(History.Mint mint, Span views) {
+    String name = mint.attempt().value().user();
+    var owner = new Owner(mint);
+    tally.check(
+        A_MINT_OFFERS_ITS_PLATFORMS_NAME, !name.equals(mint.signIn().principal()), inWords(mint));
+    tally.check(
+        A_SIGN_IN_NAME_HAS_ONE_OWNER,
+        owners.computeIfAbsent(name, _ -> owner).equals(owner),
+        inWords(mint));
+    History.Mint last = lastMints.put(owner, mint);
+    if (last != null
+        && !retirements.mayChangeTheSignInName(mint, views.through(judge.views(last.attempt())))) {
+      tally.check(
+          A_SIGN_IN_KEEPS_ITS_NAME, name.equals(last.attempt().value().user()), inWords(mint));
     }
   }
 
-  private boolean followsARevokedShell(History.Mint mint, Box box) {
-    var attempt = mint.attempt();
-    return bars.loginsOf(mint.signIn().principal(), box, attempt.beganMs()).stream()
-        .filter(earlier -> !earlier.box().hasOwnPorts())
-        .anyMatch(earlier -> judge.revocations().surelyKill(earlier.mint(), attempt.markIndex()));
+  private void checkRedemption(Login login) {
+    var answer = login.firstDecided();
+    String device = login.mint().device().name();
+    Span views = judge.redemptionViews(login);
+    if (judge.upgrade().mayPrecede(views) || !names.isAlways(device, views, Names::sharesLines)) {
+      return;
+    }
+    Owner owner = owners.get(login.caller().user());
+    if (owner != null && !owner.equals(new Owner(login.mint()))) {
+      judge.denied(A_SIGN_IN_NAME_HAS_ONE_OWNER, answer, login);
+    } else if (isSurelyRetired(login, views)) {
+      judge.denied(A_RETIRED_NAME_IS_REFUSED, answer, login);
+    } else if (login.hasThePlainName()
+        && !names.mayBeOutOfUse(login, views)
+        && retirements.revoke(login.principal(), new Span(0, views.from()))) {
+      tally.check(
+          THE_PLAIN_NAME_COMES_BACK, answer.outcome() != BARRED, () -> answer + " for " + login);
+    }
+  }
+
+  /** A Linux host makes an account for each name that its look-up is told of. */
+  private void checkLookUp(Attempt<?> lookUp, Login login) {
+    String device = login.mint().device().name();
+    Span views = judge.views(lookUp);
+    if (judge.upgrade().mayPrecede(views)
+        || judge.inventory().in(views).anyMatch(it -> !it.nameAt(lookUp.source()).equals(device))) {
+      return;
+    }
+    if (isSurelyRetired(login, views)) {
+      judge.denied(A_RETIRED_NAME_IS_REFUSED, lookUp, login);
+    } else if (!lookUp.outcome().isYes()) {
+      boolean cause =
+          switch (lookUp.outcome()) {
+            case STALE -> judge.mayBeStale(lookUp, lookUp.endedMs());
+            case LOCKED, DEVICE_LOCKED ->
+                judge.mayBeLocked(
+                    lookUp.outcome(),
+                    login.principal(),
+                    login.mint().device(),
+                    views.from(),
+                    lookUp.endedMs());
+            default -> names.mayBeOutOfUse(login, views);
+          };
+      judge.hasCause(lookUp, cause, "a look-up before " + login);
+    }
+  }
+
+  private boolean isSurelyRetired(Login login, Span views) {
+    History.Mint mint = login.mint();
+    return login.hasThePlainName()
+        ? retirements.surelyLackThePlainName(login.principal(), mint.device().name(), views)
+        : names.isSurelyRetired(login, new Span(judge.views(mint.attempt()).to(), views.from()));
+  }
+
+  private static Supplier<String> inWords(History.Mint mint) {
+    return () ->
+        "%s named %s on %s for %s"
+            .formatted(
+                mint.attempt(),
+                mint.attempt().value().user(),
+                mint.device().name(),
+                mint.signIn().subject().id());
   }
 }

@@ -18,7 +18,7 @@ import latchkey.store.Redemption;
 
 /** P1, P2, and the reason for each redemption's answer. */
 record RedemptionCheck(
-    Judge judge, History history, Revocations revocations, Bars bars, Tally tally) {
+    Judge judge, History history, Revocations revocations, Names names, Lines lines, Tally tally) {
   static final long RECEIPT_MS = 60_000;
   private static final long SLACK_MS = Conditions.CLOCK_SLACK_MS;
 
@@ -48,7 +48,9 @@ record RedemptionCheck(
   private void checkCopies(Login login, Attempt<Redemption> first) {
     for (var copy : login.copies) {
       if (copy != first && copy.outcome().isDecided()) {
-        boolean late = copy.endedMs() > login.firstSentMs() + RECEIPT_MS;
+        boolean late =
+            copy.endedMs() > login.firstSentMs() + RECEIPT_MS
+                || new Outages(judge).mayLose(login, copy.endedMs());
         // An answer may wait in a stalled server, so either of the two may have been decided first.
         boolean forgotten =
             isForgotten(login, first, copy)
@@ -98,14 +100,16 @@ record RedemptionCheck(
           case NO_ROLE -> moved;
           case UNKNOWN_TOKEN ->
               moved
-                  || new Blackouts(judge).mayEndTheToken(login, byMs)
+                  || new Outages(judge).mayDoubt(login, byMs)
                   || byMs >= mint.attempt().beganMs() + lifetimeMs - SLACK_MS;
           case ALREADY_USED ->
               rivalsOf(login).stream().anyMatch(rival -> rival.firstSentMs() <= byMs);
           case STALE -> senders.stream().anyMatch(copy -> judge.mayBeStale(copy, byMs));
           case REVOKED ->
-              revocations.mayKill(mint, byMs) || revocations.logoutMs(mint.signIn()) <= byMs;
-          case BARRED -> bars.mayBar(login, known, byMs);
+              moved
+                  || revocations.mayKill(mint, byMs)
+                  || revocations.logoutMs(mint.signIn()) <= byMs;
+          case BARRED -> mayBeBarred(login, first);
           case LOCKED, DEVICE_LOCKED ->
               judge.mayBeLocked(
                   first.outcome(), mint.signIn().principal(), mint.device(), known, byMs);
@@ -114,13 +118,21 @@ record RedemptionCheck(
     judge.hasCause(first, cause, login);
   }
 
+  private boolean mayBeBarred(Login login, Attempt<?> answer) {
+    Span views = judge.redemptionViews(login);
+    return names.mayBeOutOfUse(login, views)
+        || lines.mayLoseItsPort(login, answer)
+        || (judge.upgrade().mayPrecede(views)
+            && judge.upgrade().mayBarThePlainName(login.principal(), login.box()));
+  }
+
   /** Of the servers that may have had the decision made. */
   static long leastIndex(Login login) {
     return senders(login).stream().mapToLong(Attempt::markIndex).min().orElse(0);
   }
 
   private static List<Attempt<Redemption>> senders(Login login) {
-    long byMs = login.firstDecided().endedMs();
+    long byMs = login.decidedMs();
     return login.copies.stream()
         .filter(copy -> copy.wasTakenUp() && copy.beganMs() <= byMs)
         .toList();

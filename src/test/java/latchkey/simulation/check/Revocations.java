@@ -4,16 +4,19 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import latchkey.model.Mark;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
+import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Change;
+import latchkey.simulation.world.Close;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.LockHere;
-import latchkey.simulation.world.Move;
+import latchkey.simulation.world.Login;
 import latchkey.simulation.world.Shell;
 
 /**
@@ -31,12 +34,20 @@ final class Revocations {
 
   private final List<SavedMark> marks = new ArrayList<>();
   private final List<LockHere> localLocks;
+  private final Map<Subject, History.Mint> tokens = new HashMap<>();
+  private final History history;
+  private final Inventory inventory;
 
   /** They kill sign-ins and unspent tokens, and no shell. */
   private final Map<Subject, SavedMark> logouts = new HashMap<>();
 
   /** Each change must be saved or refused by now. */
-  Revocations(History history) {
+  Revocations(History history, Inventory inventory) {
+    this.history = history;
+    this.inventory = inventory;
+    history.mints.stream()
+        .filter(mint -> mint.attempt().outcome().isYes())
+        .forEach(mint -> tokens.put(Subject.ofId(mint.attempt().value().id()), mint));
     localLocks =
         history.localLocks.stream()
             .flatMap(lock -> Stream.concat(Stream.of(lock), lock.heirs.stream()))
@@ -64,12 +75,34 @@ final class Revocations {
         }
       }
     }
-    for (Move move : history.moves) {
-      if (move.kind.revokes && move.change.saved() != null) {
-        Mark implied = Mark.revoke(Subject.device(move.oldName));
-        marks.add(new SavedMark(implied, move.change.index(), move.change.firstSentMs()));
-      }
-    }
+  }
+
+  /** Gives the subject and the index of each revocation and lock. */
+  void forEach(ObjLongConsumer<Subject> action) {
+    marks.stream()
+        .filter(saved -> saved.mark.kind() != Mark.Kind.UNLOCK)
+        .forEach(saved -> action.accept(saved.mark.subject(), saved.index));
+  }
+
+  /** The mints whose tokens were marked between these views. */
+  Stream<History.Mint> markedTokens(Span span) {
+    return marks.stream()
+        .filter(saved -> span.crosses(saved.index))
+        .flatMap(saved -> Stream.ofNullable(tokens.get(saved.mark.subject())));
+  }
+
+  /**
+   * Whether a mark up to this index has hit the login, so that its shells may never run again. The
+   * one exception is for a plain name that an admin has closed while the login was connected.
+   */
+  boolean surelyShutOut(Login login, long index, Attempt<?> request) {
+    History.Mint mint = login.mint();
+    return any(
+        saved ->
+            saved.index <= index
+                && hits(saved, mint, mint.attempt().endedMs() < saved.sentMs)
+                && isAbout(saved, login.box())
+                && !(login.hasThePlainName() && isClosedOver(saved, login, request.endedMs())));
   }
 
   boolean names(Subject subject) {
@@ -109,16 +142,12 @@ final class Revocations {
             saved.sentMs <= byMs && hits(saved, mint, mint.attempt().markIndex() < saved.index));
   }
 
-  /**
-   * Whether a mark beyond this index, sent by then, names the box or anything of the principal's
-   * that can have opened a shell there.
-   */
-  boolean mayConcern(String principal, Box box, long index, long byMs) {
+  /** Whether a mark that was sent by then names the box, or anything of the principal's there. */
+  boolean mayConcern(String principal, Box box, long byMs) {
     return any(
         saved -> {
           Subject subject = saved.mark.subject();
-          return saved.index > index
-              && saved.sentMs <= byMs
+          return saved.sentMs <= byMs
               && saved.mark.kind() != Mark.Kind.UNLOCK
               && (subject.principal().isEmpty() || subject.principal().equals(principal))
               && (subject.device().isEmpty() || box.names().contains(subject.device()));
@@ -159,6 +188,27 @@ final class Revocations {
     return !any(saved -> saved.sentMs > issuedByMs && saved.index <= epoch);
   }
 
+  /** A mark on a device is about the boxes that its record has at that index. */
+  private boolean isAbout(SavedMark saved, Box box) {
+    Subject subject = saved.mark.subject();
+    return subject.kind() != Subject.Kind.DEVICE
+        || (inventory.at(saved.index).records().containsKey(subject.device())
+            && history.recordAt(box, saved.index).name().equals(subject.device()));
+  }
+
+  private boolean isClosedOver(SavedMark saved, Login login, long byMs) {
+    Subject owner = Retirements.ownerOf(saved.mark.subject());
+    return history.closes.stream()
+        .filter(close -> close.isSaved() && saved.index <= close.seenIndex())
+        .filter(close -> login.firstSentMs() <= close.listedMs() && close.listedMs() <= byMs)
+        .map(Close::owner)
+        .anyMatch(
+            closed ->
+                owner.kind() == Subject.Kind.DEVICE
+                    ? login.box().names().contains(closed.device())
+                    : closed.equals(owner));
+  }
+
   /** A newer lock replaces an older one, so its unlock ends both. */
   private static boolean releases(SavedMark unlock, SavedMark lock) {
     return unlock.is(Mark.Kind.UNLOCK, lock.mark.subject()) && unlock.mark.lock() >= lock.index;
@@ -180,14 +230,14 @@ final class Revocations {
     };
   }
 
-  private static boolean hits(SavedMark saved, History.Mint mint, boolean mintedBefore) {
+  private boolean hits(SavedMark saved, History.Mint mint, boolean mintedBefore) {
     Subject subject = saved.mark.subject();
     return switch (subject.kind()) {
       case DEVICE ->
           mintedBefore
               && saved.mark.kind() != Mark.Kind.UNLOCK
               && subject.device().equals(mint.device().name());
-      case TOKEN -> subject.id().equals(mint.attempt().value().id());
+      case TOKEN -> mint.equals(tokens.get(subject));
       case PRINCIPAL, KEY, SIGN_IN -> hits(saved, mint.signIn());
     };
   }

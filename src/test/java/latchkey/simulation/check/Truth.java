@@ -5,10 +5,12 @@ import static latchkey.simulation.world.Outcome.NO_ANSWER;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import latchkey.feed.View;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Change;
 import latchkey.simulation.world.Member;
-import latchkey.simulation.world.Move;
 import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
@@ -22,6 +24,9 @@ final class Truth {
   /** P12: how long a member that was bad may take to catch up, and its group to settle. */
   private static final long RECOVERY_MS = 7000;
 
+  /** From this level on, the rules for names hold. */
+  private static final int NAMES_LEVEL = 5;
+
   /** Every process is ready, and every path is open and of normal speed. */
   final Timeline peace = new Timeline();
 
@@ -31,24 +36,31 @@ final class Truth {
   private final World world;
   private final List<Conditions> regions;
   private final Map<Server, Timeline> running = new LinkedHashMap<>();
-  private final Map<Region, Timeline> onlyDown = new LinkedHashMap<>();
   private final List<Node> nodes;
+
+  /** Each index that the directory was seen to reach, by the time of the sample before. */
+  private final NavigableMap<Long, Long> newestIndexes = new TreeMap<>(Map.of(-1L, 0L));
+
+  private long sampledMs = -1;
+  private Span commit;
+  private long commitMs;
   private Node lastBad;
 
   Truth(World world) {
     this.world = world;
     nodes = world.nodes();
+    boolean upgrades = world.firstLevel() < NAMES_LEVEL;
+    commit = new Span(0, upgrades ? Long.MAX_VALUE : 0);
+    commitMs = upgrades ? Long.MAX_VALUE : 0;
     regions = Region.ALL.stream().map(region -> new Conditions(world, region)).toList();
     world.servers().forEach(server -> running.put(server, new Timeline()));
-    Region.ALL.forEach(region -> onlyDown.put(region, new Timeline()));
   }
 
   void sample() {
+    sampleIndexes();
     regions.forEach(Conditions::sample);
     peace.set(world.scheduler().nowMs(), regions.stream().allMatch(Conditions::isAtPeace));
     atMostOneBadMember.set(world.scheduler().nowMs(), hasAtMostOneBadMember());
-    onlyDown.forEach(
-        (region, timeline) -> timeline.set(world.scheduler().nowMs(), isOnlyDown(region)));
     running.forEach(
         (server, timeline) ->
             timeline.set(
@@ -60,15 +72,19 @@ final class Truth {
     return running.get(server).heldThroughout(fromMs, toMs + Checker.SAMPLING_MS);
   }
 
-  /** Whether nothing was wrong between these times, but for the region's dead processes. */
-  boolean isOnlyDown(Region region, long fromMs, long toMs) {
-    return onlyDown.get(region).heldThroughout(fromMs, toMs);
+  /** No view was beyond this index at that time. */
+  long newestIndex(long atMs) {
+    return newestIndexes.floorEntry(atMs).getValue();
   }
 
-  /** Whether the former home of the move's boxes may not have been reached by then. */
-  boolean mayAwaitItsHandOver(Move move, long atMs) {
-    return peace.lastHeldFor(Conditions.HEAL_MS, Math.max(atMs, move.change.firstSentMs()))
-        < move.change.saved().endedMs() + Conditions.CLOCK_SLACK_MS;
+  /** The last view that was seen below level 5, and the first that was seen at it. */
+  Span commit() {
+    return commit;
+  }
+
+  /** From when every server had level 5. It is 0 in a world that was founded there. */
+  long commitMs() {
+    return commitMs;
   }
 
   Conditions of(Region region) {
@@ -125,14 +141,24 @@ final class Truth {
         && regions.stream().allMatch(Conditions::hasClearPaths);
   }
 
-  private boolean isOnlyDown(Region region) {
-    for (Node node : nodes) {
-      boolean whole = node.process().isDead() || node.machine().isHealthy();
-      if (node.region() == region ? !whole : !node.isReady()) {
-        return false;
-      }
+  private void sampleIndexes() {
+    long nowMs = world.scheduler().nowMs();
+    long newest =
+        world.directory().stream().mapToLong(Member::highestMarkIndex).max().orElseThrow();
+    if (newest > newestIndex(nowMs)) {
+      newestIndexes.put(sampledMs, newest);
     }
-    return regions.stream().allMatch(Conditions::hasClearPaths);
+    sampledMs = nowMs;
+    if (commitMs == Long.MAX_VALUE) {
+      List<View> views = world.servers().stream().map(Server::view).toList();
+      for (View view : views) {
+        commit =
+            view.level() < NAMES_LEVEL
+                ? new Span(Math.max(commit.from(), view.index()), commit.to())
+                : new Span(commit.from(), Math.min(commit.to(), view.index()));
+      }
+      commitMs = views.stream().allMatch(it -> it.level() >= NAMES_LEVEL) ? nowMs : commitMs;
+    }
   }
 
   private boolean isBad(Node node) {

@@ -1,57 +1,46 @@
 package latchkey.simulation.random;
 
-import java.util.List;
-import latchkey.model.LineKind;
-import latchkey.simulation.world.LineKey;
-import latchkey.simulation.world.Listing;
+import latchkey.model.Subject;
+import latchkey.simulation.world.Close;
 import latchkey.simulation.world.Login;
-import latchkey.simulation.world.Shell;
 
 /**
- * Honest admins: each lists a line, sees on the box that no revoked shell is left there, and closes
- * the line. The close may be long on its way, and a copy of it longer, so it races with marks and
- * with shells.
+ * Admins who ask for plain names back. They look at no box, so the checks must tell which shells a
+ * close has vouched for. A close may be long on its way, and so races with marks and with logins.
  */
-record Closers(Stage stage, List<Terminals> boxes) {
+record Closers(Stage stage) {
   void start() {
-    if (stage.chance.oneIn(3)) {
-      stage.repeat(stage.chance.between(500, 5000), this::list);
+    if (stage.chance.oneIn(2)) {
+      stage.repeat(stage.chance.between(500, 5000), this::look);
     }
   }
 
-  private void list() {
-    if (stage.isUpgraded() && !stage.opened.isEmpty()) {
+  private void look() {
+    if (stage.hasNames() && !stage.opened.isEmpty()) {
       Login login = stage.chance.oneOf(stage.opened).login();
-      Listing listing = Listing.of(login, stage.serverFor(login.box().record()));
-      listing.attempt().then(Stage.PATIENCE_MS, () -> closeIfClear(listing));
+      Subject owner =
+          stage.chance.oneIn(3)
+              ? Subject.device(login.box().record().name())
+              : Subject.principal(login.principal());
+      Close close = stage.history.close(owner, stage.anyServer());
+      long delayMs = stage.chance.oneIn(4) ? stage.chance.between(1, 40_000) : 0;
+      close.listing().then(Stage.PATIENCE_MS, () -> stage.later(delayMs, () -> send(close)));
     }
   }
 
-  private void closeIfClear(Listing listing) {
-    if (!listing.hasTheLoginOnItsBox()) {
-      return;
+  /** Asks again while the outcome is unknown, and sometimes after that. */
+  private void send(Close close) {
+    if (close.canBeSent()) {
+      close
+          .sendTo(stage.anyServer())
+          .then(
+              3 * Stage.PATIENCE_MS,
+              () -> {
+                stage.tell(close.toString());
+                if (close.isUnknown() || stage.chance.oneIn(4)) {
+                  stage.later(stage.chance.between(10, 20_000), () -> send(close));
+                }
+              });
     }
-    LineKey line = LineKey.of(listing.login());
-    List<Login> open =
-        boxes.stream()
-            .flatMap(at -> at.busyShells().stream())
-            .map(Shell::login)
-            .filter(login -> LineKey.of(login).equals(line))
-            .toList();
-    List<String> good =
-        listing.record().platform().lineKind() == LineKind.SHARED
-            ? listing.tokens(false)
-            : List.of();
-    if (open.stream().allMatch(login -> good.contains(login.mint().attempt().value().id()))) {
-      for (int copies = stage.chance.oneIn(3) ? 2 : 1; copies > 0; copies--) {
-        stage.later(stage.chance.between(1, 40_000) - 1, () -> close(listing, open));
-      }
-    }
-  }
-
-  private void close(Listing listing, List<Login> open) {
-    var close = listing.closeAt(stage.serverFor(listing.record()), open);
-    close.then(
-        Stage.PATIENCE_MS, () -> stage.tell("close the line of " + listing.login() + ": " + close));
   }
 }

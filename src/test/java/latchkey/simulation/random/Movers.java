@@ -81,18 +81,16 @@ final class Movers {
             chance.oneOf(
                 Terminals.PLATFORMS.stream().filter(it -> !it.equals(old.platform())).toList());
         Device changed = Population.device(old.name(), old.prefix(), region, other);
-        boolean alike = other.lineKind() == old.platform().lineKind();
-        move(
-            alike ? Kind.PLATFORM : Kind.PLATFORM_WITH_OTHER_LINES,
-            List.of(),
-            new Part(covered, changed));
+        move(Kind.PLATFORM, List.of(), new Part(covered, changed));
       }
       case 4 -> {
         boolean inANetwork = isHost && old.prefix().toString().startsWith(Population.NETWORKS);
         Kind again = inANetwork ? Kind.CARVE_OUT : Kind.ADD_AGAIN;
         Runnable addAgain = () -> move(again, List.of(), new Part(covered, old));
-        Kind kind = isHost ? leaveToItsNetwork(box) : Kind.REMOVE;
-        send(kind, removal, covered, () -> stage.later(chance.between(1, 5000), addAgain));
+        if (isHost) {
+          leaveToItsNetwork(box);
+        }
+        send(Kind.REMOVE, removal, covered, () -> stage.later(chance.between(1, 5000), addAgain));
       }
       default -> {
         if (isHost && chance.oneIn(4)) {
@@ -111,18 +109,14 @@ final class Movers {
   /**
    * If a network is around the box, it inherits, and keeps its coarse records for all its boxes.
    */
-  private Kind leaveToItsNetwork(Box box) {
+  private void leaveToItsNetwork(Box box) {
     for (Device network : networks.values()) {
       if (network.prefix().contains(Prefix.of(box.address()))) {
         boxes.stream()
             .filter(other -> network.prefix().contains(Prefix.of(other.address())))
             .forEach(other -> other.mayInheritFrom(box, chance.nowMs()));
-        if (network.platform().lineKind() != box.record().platform().lineKind()) {
-          return Kind.REMOVE_INTO_OTHER_LINES;
-        }
       }
     }
-    return Kind.REMOVE;
   }
 
   private void noteIfNetwork(Device record) {

@@ -64,6 +64,12 @@ final class NodeFaults {
         this::restartUnderADeposedWitness);
   }
 
+  /** For a run in which whole shards lose their disks. */
+  List<Runnable> thatSpareDisks() {
+    return List.of(
+        () -> midWork(anyNode(), this::pause), () -> midWork(stage.anyServer(), this::crash));
+  }
+
   private <T extends Node> void midWork(T node, Consumer<T> fault) {
     node.process()
         .interruptAfter(

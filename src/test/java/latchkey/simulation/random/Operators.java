@@ -21,8 +21,8 @@ import latchkey.simulation.world.Population;
 import latchkey.wire.Level;
 
 /**
- * Admins who revoke what is in use, lock and unlock, and send floods and bulk changes; and jobs
- * that log out.
+ * Admins who revoke what is in use, lock and unlock, and send floods and bulk changes; and users
+ * who log out.
  */
 final class Operators {
   private static final int CHUNK_BYTES = 256 << 10;
@@ -40,7 +40,7 @@ final class Operators {
 
   void start() {
     stage.repeat(chance.between(1500, 5000), () -> mark(() -> {}));
-    if (!stage.isUpgraded()) {
+    if (!stage.hasNames() && !stage.staysBehind) {
       stage.later(chance.between(3000, 45_000), this::upgrade);
     }
     if (chance.oneIn(2)) {
@@ -79,11 +79,11 @@ final class Operators {
         });
   }
 
-  /** A run of a job ends, with or without its shells. */
+  /** A run of a job or an engineer's day ends, with or without its shells. */
   private void logOut() {
     if (stage.isUpgraded() && !stage.opened.isEmpty()) {
       SignIn run = stage.recent(stage.opened, 12).mint().signIn();
-      if (run.keySerial() != 0 && loggedOut.add(run)) {
+      if ((run.keySerial() != 0 || stage.hasNames()) && loggedOut.add(run)) {
         send(stage.history.marks(List.of(Mark.logOut(run))).by(run), () -> {});
       }
     }
@@ -103,10 +103,12 @@ final class Operators {
   /** Tries until every server has the newest level. */
   private void upgrade() {
     if (stage.world.servers().stream().allMatch(it -> it.view().level() == Level.NEWEST)) {
-      stage.tell("every server has the newest level");
-      stage.history.upgradedMs = chance.nowMs();
+      stage.noteTheCommit();
     } else {
-      stage.anyServer().upgrade().then(Stage.PATIENCE_MS, () -> stage.later(200, this::upgrade));
+      stage
+          .anyServer()
+          .upgradeIfAllAnswer(Population.adminSignIn())
+          .then(Stage.PATIENCE_MS, () -> stage.later(200, this::upgrade));
     }
   }
 

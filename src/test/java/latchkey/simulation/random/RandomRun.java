@@ -6,13 +6,11 @@ import static latchkey.simulation.world.Population.MONITOR;
 import static latchkey.simulation.world.Region.WEST;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import latchkey.model.Device;
@@ -28,7 +26,6 @@ import latchkey.simulation.machine.Scheduler;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Change;
-import latchkey.simulation.world.Client;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Listing;
 import latchkey.simulation.world.Login;
@@ -40,7 +37,6 @@ import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
-import latchkey.tacacs.Caller;
 import latchkey.wire.Level;
 
 /** One seed: its settings, its traffic and faults, the recovery, and every check. */
@@ -80,6 +76,7 @@ public final class RandomRun {
   private final boolean grows;
   private final boolean hasJunos;
   private final boolean restores;
+  private final boolean losesShards;
   private World world;
 
   public RandomRun(long seed) {
@@ -94,6 +91,7 @@ public final class RandomRun {
     grows = mode == Mode.GROWING || (mode == Mode.MIXED && seed % 10 == 4);
     hasJunos = seed % 10 == 3;
     restores = seed % 10 == 7;
+    losesShards = seed % 5 == 1 && !locksLocally && !grows;
   }
 
   /** Throws an {@link AssertionError} at the first invariant that fails. */
@@ -118,22 +116,27 @@ public final class RandomRun {
             tally,
             region -> grows ? chance.random().nextInt(region == surely ? 1 : 0, 4) : 0);
     story.add(settings + " " + world.layout());
-    if (!shortLives && !stalls && chance.oneIn(6)) {
-      story.add("founded at the first feature level");
-      world.foundAtTheFirstLevel();
-      world.history().upgradedMs = Long.MAX_VALUE;
+    if (!shortLives && !stalls && !losesShards && chance.oneIn(4)) {
+      world.foundAt(chance.oneIn(4) ? Level.FIRST : Level.NEWEST - 1);
+      story.add("founded at feature level " + world.firstLevel());
+      world.history().upgradedMs = world.firstLevel() == Level.FIRST ? Long.MAX_VALUE : 0;
     }
     world.boot();
     var loss = restores && world.firstLevel() == Level.NEWEST ? new DirectoryLoss(world) : null;
 
     var checker = new Checker(world);
-    var stage = new Stage(world, shortLives || stalls ? 5 * FAULTS_MS / 2 : FAULTS_MS, story);
+    var stage =
+        new Stage(world, shortLives || stalls ? 5 * FAULTS_MS / 2 : FAULTS_MS, false, story);
     List<Terminals> boxes = play(stage, checker, stalls);
 
     stage.tell("the faults end");
     recover();
     Responders.settle(world);
-    tempt(boxes, Box::record);
+    if (!stage.hasNames()) {
+      upgrade();
+    }
+    boxes.stream().filter(at -> !at.box.isJunos()).forEach(Terminals::wakeConnections);
+    new Tempter(world, chance).tempt(boxes, Box::record);
     checker.checkHistory();
     boxes.stream().filter(at -> at.box.isJunos()).forEach(at -> expectListed(at, checker));
     if (loss != null) {
@@ -147,7 +150,8 @@ public final class RandomRun {
     List<Login> earlier = List.copyOf(world.history().logins);
     loss.restore(stage);
     loss.unlockAll(boxes.stream().map(at -> at.box).toList());
-    tempt(boxes, stage.anyServer()::recordOf)
+    new Tempter(world, chance)
+        .tempt(boxes, stage.anyServer()::recordOf)
         .forEach(shell -> loss.checkDenied(shell.commands.getLast(), shell.login()));
     for (Login login : earlier) {
       if (login.copies.stream().noneMatch(Attempt::wasTakenUp)) {
@@ -165,7 +169,7 @@ public final class RandomRun {
       Device record = requireNonNullElse(server.recordOf(at.box), at.box.record());
       Listing listing = Listing.of(shell.login(), record, server);
       listing.attempt().await();
-      checker.checkListed(listing);
+      checker.checkListed(shell, listing);
     }
   }
 
@@ -176,7 +180,7 @@ public final class RandomRun {
     world = new World(chance, Settings.parse(settings), tally);
     world.foundAtTheFirstLevel();
     world.boot();
-    play(new Stage(world, 2 * FAULTS_MS, story), new Checker(world), false);
+    play(new Stage(world, 2 * FAULTS_MS, true, story), new Checker(world), false);
     return world;
   }
 
@@ -186,7 +190,7 @@ public final class RandomRun {
     world = new World(chance, Settings.parse(settings), tally, _ -> grows ? 1 : 0);
     world.foundAt(level);
     world.boot();
-    play(new Stage(world, 2 * FAULTS_MS, story), new Checker(world), false);
+    play(new Stage(world, 2 * FAULTS_MS, true, story), new Checker(world), false);
     return world;
   }
 
@@ -195,7 +199,11 @@ public final class RandomRun {
     var operators = new Operators(stage, checker);
     new Users(stage, boxes).start();
     operators.start();
-    new Closers(stage, boxes).start();
+    if (stage.staysBehind) {
+      new LineClosers(stage, boxes).start();
+    } else {
+      new Closers(stage).start();
+    }
     new Movers(stage, boxes, operators).start(mode);
     if (locksLocally) {
       new Responders(stage, operators).start();
@@ -205,10 +213,13 @@ public final class RandomRun {
     }
     boolean oneAtATime = !stalls && chance.oneIn(6);
     var faults = new NodeFaults(stage, operators);
-    if (oneAtATime) {
+    if (losesShards && !stage.staysBehind) {
+      new ShardLosses(stage, boxes).start();
+      startFaults(stage, faults.thatSpareDisks());
+    } else if (oneAtATime) {
       takeTurnsAtBeingBad(stage, faults, QUIET_MS);
     } else {
-      startFaults(stage, faults);
+      startFaults(stage, faults.all());
     }
     new Growers(stage, operators, faults).start();
     chance.runUntil(stage::isOver, Long.MAX_VALUE / 2);
@@ -229,10 +240,10 @@ public final class RandomRun {
   }
 
   /** Each run draws on a few kinds of fault, so that each kind also gets runs to itself. */
-  private void startFaults(Stage stage, NodeFaults faults) {
+  private void startFaults(Stage stage, List<Runnable> ofNodes) {
     var kinds = new ArrayList<>(new NetworkFaults(stage, chance, stage.world.network()).all());
     kinds.addAll(kinds.subList(0, 2));
-    kinds.addAll(faults.all());
+    kinds.addAll(ofNodes);
     List<Runnable> drawn =
         Stream.generate(() -> chance.oneOf(kinds)).limit(chance.between(2, 16)).toList();
     stage.repeat(chance.between(700, 10_000), () -> chance.oneOf(drawn).run());
@@ -275,41 +286,10 @@ public final class RandomRun {
     expect(chance.runUntil(grown, 2 * RECOVERY_MS), () -> "unfinished: " + world.grownLayout());
   }
 
-  /**
-   * Each job logs in once more at each box, and then every shell that is still open tries again.
-   * Returns those shells.
-   */
-  private List<Shell> tempt(List<Terminals> boxes, Function<Box, Device> recordOf) {
-    History history = world.history();
-    Server server = chance.oneOf(world.servers());
-    var signIns = Population.JOBS.stream().map(job -> history.signIn(server, job)).toList();
-    var mints = new LinkedHashMap<History.Mint, Box>();
-    for (Attempt<SignedIn> signIn : signIns) {
-      if (signIn.await().isYes()) {
-        for (Terminals at : boxes) {
-          Device record = recordOf.apply(at.box);
-          if (record != null) {
-            mints.put(history.mint(server, signIn.value(), record), at.box);
-          }
-        }
-      }
-    }
-    var logins = new ArrayList<Attempt<?>>();
-    mints.forEach(
-        (mint, box) -> {
-          if (mint.attempt().await().isYes()) {
-            String port = "last-" + history.nextNumber();
-            var caller = new Caller(mint.attempt().value().user(), port, Client.JUMP_HOST);
-            logins.add(history.shell(server, mint, box, caller).redeemAt(server));
-          }
-        });
-    logins.forEach(Attempt::await);
-    List<Shell> shells = boxes.stream().flatMap(at -> at.askingShells().stream()).toList();
-    shells.stream()
-        .map(shell -> shell.runAt(chance.oneOf(world.servers()), "show version"))
-        .toList()
-        .forEach(Attempt::await);
-    return shells;
+  /** It needs every member, so the faults may have kept it from happening. */
+  private void upgrade() {
+    expectYes(chance.oneOf(world.servers()).upgradeIfAllAnswer(Population.adminSignIn()));
+    chance.runFor(Stage.PATIENCE_MS);
   }
 
   private void expectService(Region region) {

@@ -89,7 +89,7 @@ public final class Seeds {
   private void runOne(long seed) {
     try {
       count(new RandomRun(seed, mode).run().tally());
-    } catch (AssertionError | RuntimeException failure) {
+    } catch (Error | RuntimeException failure) {
       count(seed, failure);
     }
   }

@@ -9,6 +9,7 @@ import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.wire.Level;
 
 /** What the traffic and the faults of one run share: the world, the end, and the story so far. */
 final class Stage {
@@ -22,10 +23,15 @@ final class Stage {
   /** Every shell that has opened, oldest first. */
   final List<Shell> opened = new ArrayList<>();
 
+  /** The world stays at an earlier level, and its history is not checked. */
+  final boolean staysBehind;
+
   private final List<String> story;
   private final long endMs;
+  private boolean hasCommitted;
 
-  Stage(World world, long durationMs, List<String> story) {
+  Stage(World world, long durationMs, boolean staysBehind, List<String> story) {
+    this.staysBehind = staysBehind;
     this.world = world;
     this.story = story;
     chance = world.scheduler();
@@ -74,8 +80,23 @@ final class Stage {
   }
 
   /**
-   * Until then shells follow the previous release's rules, which hold only for boxes that stay
-   * where they are, use a port once, open one shell on a login and send each record at once.
+   * Until then shells are counted, and a revoked one is sure to stay denied only if its login has
+   * no further session.
+   */
+  boolean hasNames() {
+    return world.firstLevel() == Level.NEWEST || hasCommitted;
+  }
+
+  /** Every server has the newest level now. */
+  void noteTheCommit() {
+    tell("every server has the newest level");
+    hasCommitted = true;
+    history.upgradedMs = Math.min(history.upgradedMs, chance.nowMs());
+  }
+
+  /**
+   * Until then shells follow the first level's rules, which hold only for boxes that stay where
+   * they are, use a port once and send each record at once.
    */
   boolean isUpgraded() {
     return history.upgradedMs <= chance.nowMs();

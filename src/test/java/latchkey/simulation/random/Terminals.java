@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.LineKind;
 import latchkey.model.Platform;
@@ -15,15 +16,14 @@ import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Habits;
 import latchkey.simulation.world.History;
+import latchkey.simulation.world.Login;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.tacacs.Caller;
 
-/**
- * One box at work: its ports and shells, and records that are lost, repeated, late or reordered.
- */
+/** One box at work: its ports and shells, and records that are lost, repeated, late or misdated. */
 final class Terminals {
   /** Devices of the one platform that is left stay unmarked, to show that everything serves. */
   static final List<Platform> PLATFORMS = List.of(Platform.IOS, Platform.NXOS, Platform.IOSXR);
@@ -43,6 +43,9 @@ final class Terminals {
   /** The shells that are open or opening, and the task number that each holds, or 0. */
   private final Map<Shell, Integer> busy = new LinkedHashMap<>();
 
+  /** Connections that are kept open with no session. */
+  private final List<Login> idle = new ArrayList<>();
+
   private boolean down;
 
   private Terminals(Stage stage, Box box) {
@@ -59,6 +62,9 @@ final class Terminals {
     stage.tell("%s has %s, task ids reused: %s".formatted(box, box.habits(), reusesTasks));
     if (box.habits().givesTimes() && chance.oneIn(4)) {
       stage.repeat(30_000, this::restart);
+    }
+    if (chance.oneIn(3)) {
+      stage.repeat(chance.between(1000, 30_000), this::mislead);
     }
   }
 
@@ -95,6 +101,16 @@ final class Terminals {
   /** Those that are still opening too. */
   List<Shell> busyShells() {
     return List.copyOf(busy.keySet());
+  }
+
+  /** Each connection that has no session opens one, and the box tells nobody. */
+  void wakeConnections() {
+    for (Login login : idle) {
+      Shell shell = login.shells.getFirst().another();
+      busy.put(shell, 0);
+      shell.open();
+    }
+    idle.clear();
   }
 
   /** Types the token at the lowest free port. */
@@ -178,8 +194,6 @@ final class Terminals {
       if (chance.oneIn(25)) {
         openAnother(shell);
       }
-    } else if (isOpeningAnother(shell)) {
-      stage.later(1000, () -> run(shell, 0));
     } else if (!chance.oneIn(10)) {
       logOut(shell);
     }
@@ -192,24 +206,53 @@ final class Terminals {
   }
 
   private void openAnother(Shell shell) {
-    if (box.habits().asksExec()
-        && stage.isUpgraded()
-        && shell.mint().device().platform().lineKind() == LineKind.SHARED) {
+    if (carriesSeveralSessions(shell)) {
       Shell another = shell.another();
       busy.put(another, 0);
       exec(another, 2);
     }
   }
 
-  /** A connection that has no shell at all, and opens one later, is a stated limit of P6. */
-  private boolean isOpeningAnother(Shell shell) {
-    return shell.login().shells.stream()
-        .anyMatch(other -> other.openedMs() == Shell.NEVER && busy.containsKey(other));
+  private boolean carriesSeveralSessions(Shell shell) {
+    return (stage.hasNames() || stage.staysBehind)
+        && shell.mint().device().platform().lineKind() != LineKind.OWN_PORT;
+  }
+
+  /** The connection outlives its session, and may open another much later. */
+  private void keepTheConnection(Shell ended) {
+    idle.add(ended.login());
+    stage.later(
+        chance.between(500, 100_000),
+        () -> {
+          if (idle.remove(ended.login())) {
+            openAnother(ended);
+          }
+        });
+  }
+
+  /** The box's clock is set, or it reports a restart that never happened. */
+  private void mislead() {
+    if (!stage.hasNames()) {
+      return;
+    }
+    if (chance.oneIn(5)) {
+      announceARestart();
+    } else {
+      box.setClockError(chance.between(1000, 1_000_000_000) * chance.oneOf(List.of(-1, 1)));
+    }
+  }
+
+  private void announceARestart() {
+    Box.Restart restart = box.restart(stage.world);
+    send(server -> box.announce(restart, server));
   }
 
   /** A command may still come from the line, as from a local account of the same name. */
   private void logOut(Shell shell) {
     release(shell);
+    if (carriesSeveralSessions(shell) && chance.oneIn(3)) {
+      keepTheConnection(shell);
+    }
     if (box.habits().sendsStops()) {
       send(shell::stopAt);
     }
@@ -225,13 +268,13 @@ final class Terminals {
     }
     stage.tell("restart " + box);
     new ArrayList<>(busy.keySet()).forEach(this::release);
+    idle.clear();
     down = true;
     stage.later(
         chance.between(200, 3000),
         () -> {
           down = false;
-          Box.Restart restart = box.restart(stage.world);
-          send(server -> box.announce(restart, server));
+          announceARestart();
         });
   }
 
@@ -270,7 +313,10 @@ final class Terminals {
     if (!stage.isUpgraded()) {
       return "once-" + stage.history.nextNumber();
     }
-    var taken = busy.keySet().stream().map(shell -> shell.login().caller().port()).toList();
+    var taken =
+        Stream.concat(busy.keySet().stream().map(Shell::login), idle.stream())
+            .map(login -> login.caller().port())
+            .toList();
     int number = 0;
     while (taken.contains("tty" + number)) {
       number++;

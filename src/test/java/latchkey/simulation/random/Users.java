@@ -11,6 +11,7 @@ import latchkey.simulation.machine.Scheduler;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.History;
+import latchkey.simulation.world.Login;
 import latchkey.simulation.world.Server;
 
 /** Engineers and jobs who sign in and log in, and thieves who replay codes and tokens. */
@@ -22,6 +23,7 @@ final class Users {
   private final Scheduler chance;
   private final History history;
   private final List<Terminals> boxes;
+  private final int stubbornOneIn;
   private final List<SignedIn> signIns = new ArrayList<>();
 
   Users(Stage stage, List<Terminals> boxes) {
@@ -29,6 +31,7 @@ final class Users {
     this.boxes = boxes;
     chance = stage.chance;
     history = stage.history;
+    stubbornOneIn = chance.oneOf(List.of(2, 4, 8));
   }
 
   /** The fewer the jobs, the more often a login lands on the line of an earlier one. */
@@ -92,17 +95,31 @@ final class Users {
             });
   }
 
-  /**
-   * Some tokens wait before they are typed, and some clients ignore the name that came with one.
-   */
+  /** Some tokens wait before they are typed. */
   private void type(History.Mint mint, Terminals at) {
-    String name = chance.oneIn(8) ? mint.signIn().principal() : mint.attempt().value().user();
+    String name = nameFor(mint);
     String from = chance.oneIn(8) ? "desk" : Client.JUMP_HOST;
     long waitMs = chance.oneIn(5) ? chance.between(100, 65_000) : 0;
     stage.later(waitMs, () -> at.connect(mint, name, from));
     if (chance.oneIn(4)) {
       stage.later(chance.between(1, 30_000) - 1, () -> at.connect(mint, name, "thief"));
     }
+  }
+
+  /** Some clients ignore the name that came with the token, and keep to one that they know. */
+  private String nameFor(History.Mint mint) {
+    String principal = mint.signIn().principal();
+    if (!chance.oneIn(stubbornOneIn)) {
+      return mint.attempt().value().user();
+    }
+    if (!stage.hasNames() || chance.oneIn(3)) {
+      return principal;
+    }
+    List<Login> earlier =
+        history.logins.stream().filter(it -> it.principal().equals(principal)).toList();
+    return !earlier.isEmpty() && chance.oneIn(3)
+        ? stage.recent(earlier, 10).caller().user()
+        : mint.attempt().value().standingUser();
   }
 
   /** As when every device fails over to one server, which then reads many lines at once. */

@@ -1,7 +1,9 @@
 package latchkey.simulation.world;
 
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
+import latchkey.model.Prefix;
 import latchkey.simulation.machine.Scheduler;
 
 /** One request to one server, and what came of it. Times are true ones. */
@@ -18,6 +20,7 @@ public final class Attempt<T> {
   private long endIndex = -1;
   private Outcome outcome = Outcome.NO_ANSWER;
   private T value;
+  private Prefix source;
 
   Attempt(Server server) {
     this.server = server;
@@ -28,6 +31,11 @@ public final class Attempt<T> {
 
   public Server server() {
     return server;
+  }
+
+  /** The address from which a box asked. Null for any other request. */
+  public Prefix source() {
+    return source;
   }
 
   public long sentMs() {
@@ -89,6 +97,11 @@ public final class Attempt<T> {
   public void then(long patienceMs, Runnable next) {
     waiting.add(next);
     scheduler.after(hasEnded() ? 0 : patienceMs, () -> release(next));
+  }
+
+  Attempt<T> from(InetAddress address) {
+    source = Prefix.of(address);
+    return this;
   }
 
   void begin(long markIndex) {

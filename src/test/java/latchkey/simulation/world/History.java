@@ -5,16 +5,18 @@ import static latchkey.simulation.world.Outcome.SIGNED_IN;
 
 import java.net.InetAddress;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import latchkey.model.Device;
 import latchkey.model.Edit;
-import latchkey.model.LineKind;
 import latchkey.model.Mark;
 import latchkey.model.Prefix;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.server.Mints.MintedToken;
 import latchkey.server.SignIns.SignedIn;
+import latchkey.simulation.log.Group;
 import latchkey.tacacs.Caller;
 
 /** Makes clients' requests without waiting for them, and remembers each for the checks. */
@@ -31,20 +33,8 @@ public final class History {
   /** A request for a token. */
   public record Mint(SignIn signIn, Device device, Attempt<MintedToken> attempt) {}
 
-  /**
-   * An admin's close of the line on which this login was, as a listing from this time had it.
-   *
-   * @param kind that of the listed line, which may be newer than what the login's user knew
-   * @param revoked the ids of the tokens that the listing showed as revoked
-   * @param spared the other listed logins whose shells the admin found open
-   */
-  public record Close(
-      Login seen,
-      LineKind kind,
-      long listedMs,
-      List<String> revoked,
-      List<Login> spared,
-      Attempt<?> attempt) {}
+  /** At one time, the shard went back to its disks of an earlier time, or of time 0. */
+  public record Loss(Group shard, long backupMs, long atMs) {}
 
   public final List<KeySignIn> keySignIns = new ArrayList<>();
   public final List<CodeSignIn> codeSignIns = new ArrayList<>();
@@ -52,6 +42,7 @@ public final class History {
   public final List<Box> boxes = new ArrayList<>();
   public final List<Login> logins = new ArrayList<>();
   public final List<Close> closes = new ArrayList<>();
+  public final List<Loss> losses = new ArrayList<>();
   public final List<Move> moves = new ArrayList<>();
   public final List<Change> changes = new ArrayList<>();
   public final List<LockHere> localLocks = new ArrayList<>();
@@ -94,6 +85,25 @@ public final class History {
             _ -> MINTED);
     mints.add(new Mint(signedIn.signIn(), device, attempt));
     return mints.getLast();
+  }
+
+  /** An admin begins to look at what keeps this principal's or device's plain names retired. */
+  public Close close(Subject owner, Server server) {
+    closes.add(new Close(nextNumber(), owner, server));
+    return closes.getLast();
+  }
+
+  /** Each address that a box may ever have had. */
+  public Set<Prefix> addresses() {
+    var all = new HashSet<Prefix>();
+    for (Box box : boxes) {
+      all.add(Prefix.of(box.address()));
+      box.records().stream()
+          .flatMap(record -> record.addresses().stream())
+          .filter(Prefix::isHost)
+          .forEach(all::add);
+    }
+    return all;
   }
 
   /** The box at the record's own address. */

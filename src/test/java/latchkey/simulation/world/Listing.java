@@ -91,27 +91,13 @@ public record Listing(Login login, Device record, Attempt<Roster.Page> attempt) 
 
   /** Vouches that no revoked shell is left on the line. */
   public Attempt<?> closeAt(Server server) {
-    return closeAt(server, List.of());
-  }
-
-  /** The same, though these logins have shells there. */
-  public Attempt<?> closeAt(Server server, List<Login> spared) {
     LoginPage.Listed row = row().orElseThrow();
     var closing =
         new Roster.Closing(
             Place.of(record), row.login().line(), Scope.LINE, Optional.of(row.seen()), "");
-    Attempt<?> close =
-        server.askDated(
-            (broker, arrival) -> broker.roster().close(ADMIN_CREDENTIAL, closing, arrival, "desk"),
-            _ -> Outcome.DONE);
-    server
-        .world
-        .history()
-        .closes
-        .add(
-            new History.Close(
-                login, row.login().line().kind(), attempt.sentMs(), tokens(true), spared, close));
-    return close;
+    return server.askDated(
+        (broker, arrival) -> broker.roster().close(ADMIN_CREDENTIAL, closing, arrival, "desk"),
+        _ -> Outcome.DONE);
   }
 
   private Optional<LoginPage.Listed> row() {

@@ -48,6 +48,28 @@ public final class Login {
     return mint.signIn().principal();
   }
 
+  public boolean hasThePlainName() {
+    return caller.user().equals(principal());
+  }
+
+  public boolean hasTheOfferedName() {
+    return caller.user().equals(mint.attempt().value().user());
+  }
+
+  /** Whether it has the standing name, as that was at its mint. */
+  public boolean hasTheStandingName() {
+    return caller.user().equals(mint.attempt().value().standingUser());
+  }
+
+  /** When the first decision was heard, or NEVER. */
+  public long decidedMs() {
+    long firstMs = Shell.NEVER;
+    for (Attempt<Redemption> copy : copies) {
+      firstMs = copy.outcome().isDecided() ? Math.min(firstMs, copy.endedMs()) : firstMs;
+    }
+    return firstMs;
+  }
+
   /** The copy whose decision was heard first, or null. */
   public Attempt<Redemption> firstDecided() {
     return copies.stream()
@@ -72,7 +94,7 @@ public final class Login {
             (broker, asker) ->
                 broker.logins().redeem(asker, token, sessionId, Logins.Offer.NOTHING),
             redemption -> redemption.refusal().map(Outcome::of).orElse(Outcome.ACCEPTED)));
-    return copies.getLast();
+    return copies.getLast().from(source);
   }
 
   @Override

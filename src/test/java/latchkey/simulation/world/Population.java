@@ -113,7 +113,7 @@ public final class Population {
     return Totp.code(codeSecret(engineer), step);
   }
 
-  static List<Edit> edits() {
+  public static List<Edit> edits() {
     var edits = new ArrayList<Edit>();
     var rules = List.of(new Role.Rule(false, "reload"), new Role.Rule(true, ".*"));
     edits.add(new Edit.PutRole(new Role(GRANT.role(), 15, rules)));

@@ -3,6 +3,7 @@ package latchkey.simulation.world;
 import static latchkey.tacacs.AccountingRequest.START;
 import static latchkey.tacacs.AccountingRequest.STOP;
 
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import latchkey.server.Authorization;
@@ -104,14 +105,15 @@ public final class Shell {
   /** On Linux it is a look-up. */
   public Attempt<Authorization> execAt(Server server) {
     List<Attempt<Authorization>> asked = login.box().isLinux() ? lookUps : execs;
+    InetAddress source = login.box().nextSource();
     asked.add(
         server.ask(
             login.box(),
-            login.box().nextSource(),
+            source,
             login.caller(),
             (broker, asker) -> broker.authorizer().exec(asker),
             Shell::outcomeOf));
-    return asked.getLast();
+    return asked.getLast().from(source);
   }
 
   /** Opens it, and sends the start record or another copy of it. */
@@ -126,14 +128,15 @@ public final class Shell {
   }
 
   public Attempt<Authorization> runAt(Server server, String command) {
+    InetAddress source = login.box().nextSource();
     commands.add(
         server.ask(
             login.box(),
-            login.box().nextSource(),
+            source,
             login.box().isLinux() ? new Caller(name(), "UNK", "UNK") : login.caller(),
             (broker, asker) -> broker.authorizer().command(asker, command),
             Shell::outcomeOf));
-    return commands.getLast();
+    return commands.getLast().from(source);
   }
 
   /** Ends it, and sends the stop record or another copy of it. */

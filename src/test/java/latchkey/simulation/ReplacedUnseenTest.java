@@ -1,0 +1,93 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.BARRED;
+import static latchkey.simulation.world.Outcome.NO_LOGIN;
+import static latchkey.simulation.world.Outcome.REVOKED;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Platform;
+import latchkey.model.Prefix;
+import latchkey.simulation.world.Box;
+import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Node;
+import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+
+/**
+ * On a port of its own, a login outlives its shell. If the port's next login is revoked where that
+ * shard cannot see it, the earlier one must not speak for it.
+ */
+class ReplacedUnseenTest {
+  private static final String COMMAND = "show version";
+
+  @InWorlds
+  void inTheCutRegionThatTheDeviceHasLeft(long seed) {
+    var world = World.threeRegions(seed);
+    var east = world.region(EAST);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(5));
+    Box box = world.history().box(ROUTER);
+    Device moved = Population.device(ROUTER.name(), ROUTER.prefix(), EAST, Platform.IOS);
+    assertThat(east.apply(new Edit.PutDevice(moved))).isEqualTo(SAVED);
+    logIn(east, moved, box).close();
+    Shell stolen = logIn(world.region(WEST), ROUTER, box);
+
+    assertDeniedOnceRevoked(stolen, east);
+  }
+
+  @InWorlds
+  void underARecordThatTookItsBoxOutOfTheNetworkForAWhile(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    Device ring = Population.network(WEST, Platform.IOS);
+    Box box = world.history().box(ring, 1);
+    logIn(west, ring, box).close();
+    Device own = Population.device("own", Prefix.of(box.address()), WEST, Platform.IOS);
+    assertThat(west.apply(new Edit.PutDevice(own))).isEqualTo(SAVED);
+    Shell stolen = logIn(west, own, box);
+    assertThat(west.apply(new Edit.RemoveDevice(own.name()))).isEqualTo(SAVED);
+
+    assertDeniedOnceRevoked(stolen, west);
+  }
+
+  @InWorlds
+  void afterTheBackupFromWhichItsShardIsRestored(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    Box box = world.history().box(ROUTER);
+    List<Member> home = world.homeOf(ROUTER);
+    logIn(west, ROUTER, box).close();
+    world.runFor(ofSeconds(1));
+    home.forEach(Member::backUp);
+    Shell stolen = logIn(west, ROUTER, box);
+    home.forEach(Member::cutPower);
+    home.forEach(Member::rollBack);
+    home.forEach(Member::giveUpLaterEntries);
+    home.forEach(Node::start);
+    world.runFor(ofSeconds(15));
+
+    assertDeniedOnceRevoked(stolen, west);
+  }
+
+  private static Shell logIn(Client client, Device record, Box box) {
+    return client.open(client.connect(client.signIn(BACKUP), record, box, "tty0"));
+  }
+
+  private static void assertDeniedOnceRevoked(Shell stolen, Client client) {
+    assertThat(client.revoke(stolen)).isEqualTo(SAVED);
+    client.world().runFor(ofSeconds(2));
+
+    assertThat(client.run(stolen, COMMAND)).isIn(REVOKED, BARRED, NO_LOGIN);
+  }
+}

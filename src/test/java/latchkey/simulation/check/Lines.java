@@ -1,0 +1,159 @@
+package latchkey.simulation.check;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import latchkey.model.Device;
+import latchkey.model.LineKind;
+import latchkey.model.Prefix;
+import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.Login;
+
+/** Which logins may be on a request's line, and what may have ended each. */
+final class Lines {
+  private static final long SLACK_MS = Conditions.CLOCK_SLACK_MS;
+
+  /** More than any run opens. */
+  private static final int ENOUGH_SHELLS = 10_000;
+
+  private final Judge judge;
+  private final Names names;
+  private final Inventory inventory;
+  private final Revocations revocations;
+  private final Map<String, List<Login>> byName;
+
+  Lines(Judge judge, Names names) {
+    this.judge = judge;
+    this.names = names;
+    inventory = judge.inventory();
+    revocations = judge.revocations();
+    byName =
+        judge.world().history().logins.stream()
+            .filter(Lines::mayHaveOpened)
+            .collect(groupingBy(login -> login.caller().user()));
+  }
+
+  /** Whether the two look alike to a broker that takes both for this record's. */
+  static boolean mayShare(Login one, Login other, Device record) {
+    boolean ignoresAddress = one.box().isLinux() || one.box().isJunos();
+    return one.caller().user().equals(other.caller().user())
+        && (record.prefix().isHost() || one.box() == other.box())
+        && (ignoresAddress || one.caller().remoteAddress().equals(other.caller().remoteAddress()))
+        && (!hasOwnPorts(record) || one.caller().port().equals(other.caller().port()));
+  }
+
+  /** Those that may be on the line of this request of the login's. */
+  Stream<Login> beside(Login login, Attempt<?> request) {
+    return inventory
+        .in(judge.views(request))
+        .map(version -> version.at(request.source()))
+        .flatMap(Optional::stream)
+        .flatMap(record -> on(record, login, request.endedMs()));
+  }
+
+  /** Whether the login may have had rights at the request, which this index binds. */
+  boolean mayBeLive(Login login, Attempt<?> request, long index) {
+    var mint = login.mint();
+    var settings = judge.world().settings();
+    long tokenEndMs = mint.attempt().endedMs() + settings.tokenLifetime().toMillis() + SLACK_MS;
+    long openedMs = Math.min(tokenEndMs, login.decidedMs());
+    return request.beganMs() <= openedMs + settings.loginLifetime().toMillis() + SLACK_MS
+        && !revocations.surelyKill(mint, index)
+        && !revocations.surelyLogOut(mint.signIn(), index)
+        && !inventory.ends(mint.device().name(), new Span(judge.views(mint.attempt()).to(), index))
+        && !names.isSurelyRetired(login, new Span(judge.redemptionViews(login).to(), index));
+  }
+
+  /** Until then it has neither expired nor logged out. */
+  long earliestEndMs(Login login) {
+    long lifetimeMs = judge.world().settings().loginLifetime().toMillis();
+    return Math.min(
+        login.firstSentMs() + lifetimeMs - SLACK_MS, revocations.logoutMs(login.mint().signIn()));
+  }
+
+  /** Whether an edit may have ended the login, or given the request's box another record. */
+  boolean mayBeMoved(Login login, Attempt<?> request) {
+    String device = login.mint().device().name();
+    Span now = judge.views(request);
+    return inventory.ends(device, judge.views(login.mint().attempt()).through(now))
+        || inventory.in(now).anyMatch(it -> !it.nameAt(request.source()).equals(device));
+  }
+
+  /** Whether a revocation may have ended the login, by hitting it, its name or its port. */
+  boolean mayBeRevoked(Login login, Attempt<?> request) {
+    Span now = judge.views(request);
+    return revocations.mayKill(login.mint(), request.endedMs())
+        || names.mayBeRetired(login, judge.redemptionViews(login).through(now))
+        || mayLoseItsPort(login, request)
+        || judge.upgrade().mayEnd(login, now, request.endedMs());
+  }
+
+  /** On a port of its own, whatever revokes one login denies all that share the port. */
+  boolean mayLoseItsPort(Login login, Attempt<?> request) {
+    return inventory
+        .named(login.mint().device().name(), judge.redemptionViews(login))
+        .filter(Lines::hasOwnPorts)
+        .flatMap(record -> Stream.concat(Stream.of(login), on(record, login, request.endedMs())))
+        .filter(other -> other == login || other.decidedMs() >= login.mint().attempt().sentMs())
+        .anyMatch(other -> other.box() != login.box() || mayDenyItsPort(other, request));
+  }
+
+  /** Whether its shard may have lost the login, or dropped it for room after a stop record. */
+  boolean mayBeForgotten(Login login, long byMs) {
+    return new Outages(judge).mayLose(login, byMs)
+        || (isShortOfRoom() && hasAStop(login, login.mint().device(), byMs));
+  }
+
+  boolean isShortOfRoom() {
+    return judge.world().settings().rememberedShells() < ENOUGH_SHELLS;
+  }
+
+  /** Whether a stop record had been sent on the login's line by then. */
+  boolean hasAStop(Login login, Device record, long byMs) {
+    return judge.world().history().logins.stream()
+        .filter(other -> Moves.areKin(other.box(), login.box(), byMs))
+        .filter(other -> mayShare(other, login, record))
+        .flatMap(other -> other.shells.stream())
+        .anyMatch(shell -> shell.stops.stream().anyMatch(stop -> stop.sentMs() <= byMs));
+  }
+
+  private boolean mayDenyItsPort(Login login, Attempt<?> request) {
+    Span now = judge.views(request);
+    Span sinceTheLogin = judge.redemptionViews(login).through(now);
+    Span sinceTheMint = judge.views(login.mint().attempt()).through(now);
+    Prefix address = request.source();
+    String device = login.mint().device().name();
+    boolean mayHaveHadTwoHomes =
+        inventory
+            .stepsIn(new Span(0, now.to()))
+            .anyMatch(step -> step.passesOn(address) || step.ends(device));
+    return revocations.mayKill(login.mint(), request.endedMs())
+        || judge.upgrade().mayEnd(login, now, request.endedMs())
+        || (judge.retirements().mayRetireThePlainName(login.principal(), device, sinceTheLogin)
+            && (mayHaveHadTwoHomes || new Outages(judge).mayDoubt(login, request.endedMs())))
+        || (inventory.stepsIn(sinceTheMint).anyMatch(step -> step.passesOn(address))
+            && names.mayLackThePlainName(login, sinceTheLogin));
+  }
+
+  private Stream<Login> on(Device record, Login login, long byMs) {
+    return byName.getOrDefault(login.caller().user(), List.of()).stream()
+        .filter(other -> other.mint().device().name().equals(record.name()))
+        .filter(other -> mayShare(other, login, record) && other.firstSentMs() <= byMs);
+  }
+
+  private static boolean hasOwnPorts(Device record) {
+    return record.platform().lineKind() == LineKind.OWN_PORT;
+  }
+
+  /** A refusal proves nothing once the receipt of an acceptance may be gone. */
+  private static boolean mayHaveOpened(Login login) {
+    var first = login.firstDecided();
+    return first == null
+        ? login.copies.stream().anyMatch(Attempt::wasTakenUp)
+        : login.copies.stream().anyMatch(copy -> copy.outcome().isYes())
+            || first.endedMs() > login.firstSentMs() + RedemptionCheck.RECEIPT_MS;
+  }
+}

@@ -1,0 +1,125 @@
+package latchkey.simulation.check;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import latchkey.model.Device;
+import latchkey.model.LineKind;
+import latchkey.model.Platform;
+import latchkey.simulation.world.History;
+import latchkey.simulation.world.Login;
+
+/** What kind of name a login was typed under, and whether that name was current. */
+final class Names {
+  /** A principal that has had this many sign-in names on an NX-OS device gets the standing one. */
+  private static final int NXOS_NAMES = 16;
+
+  private final Judge judge;
+  private final History history;
+  private final Retirements retirements;
+  private final Map<History.Mint, Boolean> overTheLimit = new HashMap<>();
+
+  Names(Judge judge) {
+    this.judge = judge;
+    history = judge.world().history();
+    retirements = judge.retirements();
+  }
+
+  /** Whether the device had such a platform in each of these views. */
+  boolean isAlways(String device, Span span, Predicate<Platform> such) {
+    return judge.inventory().named(device, span).map(Device::platform).allMatch(such);
+  }
+
+  /** A port of its own counts as shared while a region that the box has left may still serve it. */
+  boolean mayShareLines(String device, Span span) {
+    return !isAlways(device, span, it -> !sharesLines(it))
+        || (!isAlways(device, span, it -> it.lineKind() == LineKind.UNASKED)
+            && judge.inventory().changesRegion(device, span.to()));
+  }
+
+  static boolean sharesLines(Platform platform) {
+    return platform.lineKind() == LineKind.SHARED;
+  }
+
+  /** Whether the mint may have offered the standing name, or the plain one. */
+  boolean mayOfferTheStandingName(History.Mint mint) {
+    return judge
+        .inventory()
+        .named(mint.device().name(), judge.views(mint.attempt()))
+        .map(Device::platform)
+        .anyMatch(
+            it ->
+                !sharesLines(it)
+                    || it.equals(Platform.LINUX)
+                    || (it.equals(Platform.NXOS)
+                        && overTheLimit.computeIfAbsent(mint, this::mayBeOverTheLimit)));
+  }
+
+  boolean isSurelyASignInName(Login login) {
+    return !login.hasThePlainName()
+        && login.hasTheOfferedName()
+        && !judge.upgrade().mayPrecede(judge.views(login.mint().attempt()))
+        && !mayOfferTheStandingName(login.mint());
+  }
+
+  /** Whether the name may be one that its token does not work under, in any of these views. */
+  boolean mayBeOutOfUse(Login login, Span span) {
+    History.Mint mint = login.mint();
+    String device = mint.device().name();
+    Span sinceTheMint = judge.views(mint.attempt()).through(span);
+    if (login.hasThePlainName()) {
+      return mayShareLines(device, sinceTheMint) && mayLackThePlainName(login, span);
+    }
+    return !(login.hasTheOfferedName() || login.hasTheStandingName())
+        || judge.upgrade().mayPrecede(sinceTheMint)
+        || mayBeRetired(login, sinceTheMint);
+  }
+
+  boolean mayLackThePlainName(Login login, Span span) {
+    return retirements.mayLackThePlainName(login.principal(), login.mint().device().name(), span)
+        || judge.upgrade().mayBarThePlainName(login.principal(), login.box());
+  }
+
+  /** Whether the login's name may have been retired between these views. */
+  boolean mayBeRetired(Login login, Span span) {
+    String device = login.mint().device().name();
+    if (login.box().isJunos()) {
+      return false;
+    }
+    if (login.hasThePlainName()) {
+      return mayShareLines(device, span)
+          && retirements.mayRetireThePlainName(login.principal(), device, span);
+    }
+    return (!isSurelyASignInName(login)
+            && retirements.mayChangeTheStandingName(login.principal(), device, span))
+        || (!login.hasTheStandingName() && retirements.mayChangeTheSignInName(login.mint(), span));
+  }
+
+  /** Whether it was retired after the first of these views, and up to the last. */
+  boolean isSurelyRetired(Login login, Span span) {
+    String device = login.mint().device().name();
+    if (span.from() >= span.to()
+        || judge.upgrade().mayPrecede(span)
+        || !isAlways(device, span, Names::sharesLines)) {
+      return false;
+    }
+    return login.hasThePlainName() || login.hasTheStandingName()
+        ? retirements.surelyRetireTheStandingName(login.principal(), device, span)
+        : isSurelyASignInName(login) && retirements.surelyRetireTheSignInName(login.mint(), span);
+  }
+
+  /** A mint whose answer was lost may have counted too. */
+  private boolean mayBeOverTheLimit(History.Mint mint) {
+    return history.mints.stream()
+            .filter(it -> it.attempt() != mint.attempt() && it.attempt().wasTakenUp())
+            .filter(it -> it.attempt().beganMs() <= mint.attempt().endedMs())
+            .filter(it -> it.signIn().principal().equals(mint.signIn().principal()))
+            .filter(it -> it.device().name().equals(mint.device().name()))
+            .map(History.Mint::attempt)
+            .filter(it -> it.outcome().isYes() || !it.outcome().isDecided())
+            .map(it -> it.outcome().isYes() ? it.value().user() : it)
+            .distinct()
+            .count()
+        >= NXOS_NAMES;
+  }
+}

@@ -1,0 +1,41 @@
+package latchkey.simulation.check;
+
+import latchkey.simulation.world.Box;
+import latchkey.simulation.world.Login;
+
+/**
+ * What a run that began below level 5 may deny beyond the rules for names. Until that level is
+ * committed, a mark or a move bars lines. Nothing here excuses a permit.
+ */
+record Upgrade(Judge judge) {
+  /** Whether any of these views may be from before the commit. */
+  boolean mayPrecede(Span span) {
+    return span.from() < judge.truth().commit().to();
+  }
+
+  /** Whether the old rules may have barred it, in which case the commit retires it. */
+  boolean mayBarThePlainName(String principal, Box box) {
+    long byMs = judge.truth().commitMs();
+    return byMs > 0
+        && (judge.revocations().mayConcern(principal, box, byMs)
+            || judge.moves().of(box, byMs).findAny().isPresent()
+            || new Outages(judge).mayDoubt(box, byMs));
+  }
+
+  /** Whether a login from before the commit may have been barred, or ended afterwards. */
+  boolean mayEnd(Login login, Span now, long byMs) {
+    if (!mayPrecede(judge.redemptionViews(login))) {
+      return false;
+    }
+    long oldMs = Math.min(byMs, judge.truth().commitMs());
+    var sinceTheCommit = new Span(judge.truth().commit().from(), now.to());
+    return judge.retirements().revoke(login.principal(), sinceTheCommit)
+        || judge.moves().of(login.box(), oldMs).findAny().isPresent()
+        || (new Outages(judge).mayDoubt(login.box(), oldMs)
+            && judge.revocations().mayConcern(login.principal(), login.box(), oldMs))
+        || judge.world().history().logins.stream()
+            .filter(other -> other.box() == login.box() && other.firstSentMs() <= oldMs)
+            .filter(other -> Lines.mayShare(other, login, login.mint().device()))
+            .anyMatch(other -> judge.revocations().mayKill(other.mint(), oldMs));
+  }
+}
