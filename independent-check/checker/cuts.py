@@ -58,7 +58,7 @@ def changes(history):
 
     whole = Tally("P8b", "a refused change never applies; an unknown one wholly or not")
     settled = [call for call in history.of("command") if call.answer == YES or call.says_revoked]
-    settled = [c for c in settled if c.answer == YES or not history.marks.may_be_barred(c)]
+    settled = [c for c in settled if c.answer == YES or not history.names.may_end(c)]
     named = [(change, call) for call in settled for change, _ in history.marks.naming(call)]
     for change, pairs in grouped(named, lambda pair: pair[0]).items():
         if not change.saves and {mark[1] for mark in change.marks} <= {"token", "sign_in"}:

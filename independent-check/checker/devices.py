@@ -1,6 +1,6 @@
 """What a device is promised about commands and replies."""
 
-from checker.entitled import COMMANDS, EXPIRY_SLACK_S, has_stopped, may_borrow_rights, role_permits
+from checker.entitled import COMMANDS, EXPIRY_SLACK_S, may_borrow_rights, role_permits
 from checker.tally import Tally
 from record import GARBLED, NO, UNDECIDED, UNSENT, YES
 
@@ -16,11 +16,9 @@ def commands(history):
         if not role_permits(history, call):
             rules.case(call.answer == NO, "permitted against the role", call)
         redemptions = history.redemptions(call)
-        stops = history.copies("stop").get(call.request, ())
-        closed = has_stopped(history, call, call.sent)
-        dead = closed or all(copy.answer in (NO, UNSENT) for copy in redemptions)
+        dead = all(copy.answer in (NO, UNSENT) for copy in redemptions)
         if dead and not may_borrow_rights(history, call):
-            lines.case(call.answer == NO, "permitted on a dead line", *redemptions, *stops, call)
+            lines.case(call.answer == NO, "permitted on a dead line", *redemptions, call)
     yield from (rules, lines)
 
 

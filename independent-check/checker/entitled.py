@@ -6,7 +6,6 @@ from record import NO, UNDECIDED, UNSENT, YES, Call
 
 RECEIPT_S = 60
 EXPIRY_SLACK_S = 1
-LINE_CACHE_S = 5
 WRONG_CODE_LIMIT, CODE_LOCK_S = 5, 15 * 60
 STALE_SETTLING_S = 3
 OVERTAKINGS = 5
@@ -91,17 +90,9 @@ def may_borrow_rights(history, call) -> bool:
         opened = login.got + (0 if login.answer == YES else run.token_lifetime_s)
         unexpired = call.sent < opened + run.login_lifetime_s + EXPIRY_SLACK_S
         revoked = history.marks.is_surely_revoked(login, call)
-        return unexpired and not revoked and not has_stopped(history, login, call.sent)
+        return unexpired and not revoked
 
     return any(map(may_be_live, history.namesakes(call)))
-
-
-def has_stopped(history, login: Call, by: float) -> bool:
-    """Whether its stop record must have taken effect at every server by then."""
-    stops = [each for each in history.copies("stop").get(login.request, ()) if each.answer == YES]
-    # An exec request that was sent again may have opened a second shell.
-    one_shell = len(history.copies("exec").get(login.request, ())) < 2
-    return bool(stops) and one_shell and by > stops[0].got + LINE_CACHE_S
 
 
 def role_permits(history, call):
@@ -159,8 +150,7 @@ def _redeem(history, call):
 def _authorize(history, call):
     opened = any(copy.answer == YES and copy.got < call.sent for copy in history.redemptions(call))
     opened = opened and not may_have_expired(history, call)
-    stopped = any(stop.sent < call.got for stop in history.copies("stop").get(call.request, ()))
-    live = opened and not stopped and not _may_be_stopped(history, call)
+    live = opened and not _may_be_stopped(history, call)
     return live and role_permits(history, call)
 
 
@@ -173,7 +163,7 @@ def _may_be_stopped(history, call):
     marks = history.marks
     if marks.may_have_killed(call) or marks.may_be_blocked(call):
         return True
-    return call.op != "mint" and marks.may_be_barred(call)
+    return call.op != "mint" and history.names.may_end(call)
 
 
 def _always(*_):

@@ -4,6 +4,7 @@ import collections
 import functools
 
 from checker.marks import Marks
+from checker.names import Retirements
 from checker.recovery import with_recoveries
 from checker.timeline import Timeline
 from record import NO, UNSENT, YES, Call
@@ -40,6 +41,7 @@ class History:
         self._namesakes = grouped(pooled, _login_name)
         self.codes = grouped(self.of("code_sign_in"), lambda call: call.user)
         self.marks = Marks(self)
+        self.names = Retirements(self)
 
     def of(self, *ops):
         return [call for op in ops for call in self._by_op.get(op, ())]

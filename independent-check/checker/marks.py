@@ -1,7 +1,6 @@
 """Which changes were saved, and which calls each one surely or possibly killed."""
 
 import collections
-import dataclasses
 import math
 
 from record import NO, UNSENT, YES, Call
@@ -30,7 +29,7 @@ class Change:
         self.saved = min((call.got for call in self.saves), default=math.inf)
         self.refused = all(call.answer in (NO, UNSENT) for call in attempts)
         self.ended = self.saved if self.saves else max(call.got for call in attempts)
-        self.bars = all(kind != "logout" for kind, _, _ in self.marks)
+        self.revokes = all(kind != "logout" for kind, _, _ in self.marks)
         self.edits_estate = not any(kind in MARK_KINDS for kind, _, _ in self.marks)
 
 
@@ -72,30 +71,16 @@ class Marks:
     def is_surely_revoked(self, login: Call, call: Call) -> bool:
         """Whether the call was sent past the deadline of a revocation of this other login."""
         change = self.killer(login)
-        return bool(change) and change.bars and call.sent > self._known_by(call, change.saved)
+        return bool(change) and change.revokes and call.sent > self.known_by(call, change.saved)
 
-    def may_have_killed(self, call):
-        return bool(self._possible_killers(call))
-
-    def may_be_barred(self, call: Call) -> bool:
-        """Whether a mark may have hit another login on its line, unknown to the mint of its name."""
-        mint = self._history.mints.get(call.token)
-        given = mint if mint and mint.name == call.name else None
-        return any(
-            change.bars and (not given or given.sent < self._known_by(given, change.saved))
-            for other in self._history.namesakes(call)
-            for change in self._possible_killers(dataclasses.replace(other, got=call.got))
-        )
-
-    def _possible_killers(self, call: Call) -> list[Change]:
+    def may_have_killed(self, call: Call) -> bool:
         """A server that lags a mark may still issue something that the mark then kills."""
-        return [
-            change
-            for change, issued in self.naming(call)
-            if not change.refused
+        return any(
+            not change.refused
             and change.sent < call.got
-            and (issued is None or issued.sent < self._known_by(issued, change.saved))
-        ]
+            and (issued is None or issued.sent < self.known_by(issued, change.saved))
+            for change, issued in self.naming(call)
+        )
 
     def blocks(self, call):
         """Each change that stops such a call while it stands, with its release or None."""
@@ -110,7 +95,7 @@ class Marks:
         return any(
             not block.refused
             and block.sent < call.got
-            and (not release or asked < self._known_by(call, release.saved))
+            and (not release or asked < self.known_by(call, release.saved))
             for block, release in self.blocks(call)
         )
 
@@ -124,9 +109,9 @@ class Marks:
             return 0
         rivals = [each for each in edits.values() if not each.refused and each.sent < call.got]
         earlier = [each for each in rivals if each.ended < call.sent]
-        lagged = any(call.sent < self._known_by(call, each.ended) for each in earlier)
+        lagged = any(call.sent < self.known_by(call, each.ended) for each in earlier)
         return len(rivals) - len(earlier) + lagged
 
-    def _known_by(self, call, saved):
+    def known_by(self, call, saved):
         regions = {self._history.region(call), self._history.home(call)}
         return max(self._history.timeline.deadline(region, saved) for region in regions)

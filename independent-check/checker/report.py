@@ -2,7 +2,8 @@
 
 import collections
 
-from checker import audit, bad_machines, cuts, devices, feed, revocations, service, single_use
+from checker import audit, bad_machines, cuts, devices, feed, names, revocations, service
+from checker import single_use
 from checker.history import History
 from record import to_json
 
@@ -14,8 +15,9 @@ RULES = [
     revocations.deadlines,
     revocations.indexes,
     revocations.blocks,
-    revocations.bars,
-    revocations.names,
+    names.retired,
+    names.offered,
+    names.sign_in_names,
     feed.bulk_changes,
     feed.statuses,
     cuts.code_sign_ins,

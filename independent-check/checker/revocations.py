@@ -1,6 +1,5 @@
 """P5, P6 and P9: a saved mark takes effect in time, and for good."""
 
-import collections
 import math
 
 from checker.devices import ANSWER_S
@@ -91,39 +90,6 @@ def blocks(history):
                     tally = tallies[block.marks[0][0]]
                     tally.case(call.answer == NO, "served all the same", block.saves[0], call)
     yield from tallies.values()
-
-
-def bars(history):
-    tally = Tally("M5", "a revoked login bars its shared line")
-    for call in history.of("redeem"):
-        if call.joins and call.answer in (YES, NO):
-            change = history.marks.killer(history.copies("redeem")[call.joins][0])
-            if (
-                change
-                and change.bars
-                and call.sent > history.timeline.deadline(history.region(call), change.saved)
-            ):
-                tally.case(call.answer == NO, "a new login joined it", change.saves[0], call)
-    yield tally
-
-
-def names(history):
-    tally = Tally("M6", "a mint gives no name that has a barred line")
-    barred = collections.defaultdict(dict)
-    for call in history.of("redeem"):
-        shared = call.answer == YES and call.device in history.run.shared and not call.radius
-        if shared and call.request not in history.copies("stop"):
-            if (change := history.marks.killer(call)) and change.bars:
-                since = max(call.got, history.timeline.deadline(history.home(call), change.saved))
-                earliest = barred[call.user, call.device].setdefault(call.name, (since, call))
-                if since < earliest[0]:
-                    barred[call.user, call.device][call.name] = since, call
-    for mint in history.mints.values():
-        bars = barred[mint.user, mint.device]
-        if any(since < mint.sent for since, _ in bars.values()):
-            since, login = bars.get(mint.name, (math.inf, None))
-            tally.case(mint.sent < since, "a revoked shell is open under that name", login, mint)
-    yield tally
 
 
 def _enforced_stays_enforced(history, tally):

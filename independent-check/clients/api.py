@@ -8,7 +8,7 @@ from clients import names, totp
 from clients.errors import Garbled
 from clients.https import Https
 from clients.recording import recorded
-from record import NO, UNDECIDED, YES
+from record import NO, UNDECIDED, YES, Call
 
 ANSWERS = {200: YES, 401: NO, 403: NO, 429: UNDECIDED, 503: UNDECIDED}
 OUTCOMES = {(200, "saved"): YES, (503, "refused"): NO, (504, "unknown"): UNDECIDED, (409, None): NO}
@@ -77,6 +77,12 @@ class Api:
     def apply(self, server, admin, records, request_id=None, noted=()):
         """`noted` tells the checker what the change does, in the form of marks."""
         return self._change(server, admin, "/v1/changes", records, request_id, noted)
+
+    def close(self, server, admin: SignIn, subjects: list[str], seen: int | None = None) -> Call:
+        """Brings plain names back, by default as they are listed now."""
+        seen = seen or self.send(server, "/v1/retired-names", None, admin.credential)[1].get("seen")
+        body = {"subjects": subjects, "seen": seen}
+        return self._change(server, admin, "/v1/closed-names", body, None, ())
 
     def probe(self, server, sign_in, device_name, request_id):
         """Asks for a token, only to learn whether the device that this change adds is known."""

@@ -77,7 +77,7 @@ class Use:
         return self.dialect.asks_per_command and not self.over_radius
 
     @property
-    def can_be_barred(self):
+    def shares_its_line(self):
         """Whether its line is one that concurrent logins share."""
         return not self.over_radius and shares_lines(self.device.platform)
 

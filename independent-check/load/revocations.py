@@ -4,7 +4,7 @@ import concurrent.futures
 import random
 import time
 
-from clients.api import new_request_id
+from clients.api import SignIn, new_request_id
 from clients.devices import Use, ignores_address
 from cluster.users import at_once, poll
 from load.stage import Stage
@@ -39,7 +39,7 @@ def revoke_a_pair(stage, rng):
         _probe_until_denied(stage, [login for _, login in victims])
         if stage.sleep(rng.uniform(0, 30)):
             stage.api.mark(rng.choice(stage.fleet.servers), stage.admin, marks, request_id)
-            _join_the_line(stage, rng, victims[0][1])
+            _join_the_line(stage, rng, *victims[0])
 
 
 def revoke_an_expired_shell(stage, rng) -> None:
@@ -48,13 +48,13 @@ def revoke_an_expired_shell(stage, rng) -> None:
     if opened and stage.sleep(stage.plan.login_lifetime_s + rng.uniform(2, 8)):
         sign_in, login = opened
         _fill_caches(stage, rng, login)
-        if login.can_be_barred and rng.random() < 0.5:
-            _log_in_beside(stage, rng, login, login.name)
+        if login.shares_its_line and rng.random() < 0.5:
+            _log_in_beside(stage, rng, sign_in, login, login.name)
         subject = rng.choice([("sign_in", sign_in.id), ("token", login.token.id)])
         if stage.save([("revoke", *subject)], rng):
             stage.watched.append(opened)
             if stage.sleep(rng.uniform(2, 10)):
-                _join_the_line(stage, rng, login)
+                _join_the_line(stage, rng, sign_in, login)
 
 
 def log_a_job_out(stage: Stage, rng: random.Random) -> None:
@@ -118,22 +118,23 @@ def _at_home(stage, logins):
     return [(server, login) for login, servers in homes for server in servers]
 
 
-def _join_the_line(stage, rng, revoked):
-    """A good login on the revoked one's line would revive it, so the line must be barred.
+def _join_the_line(stage, rng, sign_in: SignIn, revoked: Use) -> None:
+    """A good login on the revoked one's line would revive it, so its name must be retired.
 
     The name that the mint gives must then work from the same address, and revive nothing.
     """
-    for name in (revoked.name, None) if revoked.can_be_barred else ():
-        if login := _log_in_beside(stage, rng, revoked, name):
+    for name in (revoked.name, None) if revoked.shares_its_line else ():
+        if login := _log_in_beside(stage, rng, sign_in, revoked, name):
             for each in (login, revoked):
                 stage.devices.command(stage.server_for(revoked.device, rng), each)
 
 
-def _log_in_beside(stage, rng, other: Use, name: str | None) -> Use | None:
-    """Returns the login only if it passed, and has a line of its own."""
+def _log_in_beside(stage, rng, sign_in: SignIn, other: Use, name: str | None) -> Use | None:
+    """With its sign-in, if that still works. Returns a login that passed on a line of its own."""
     job = next(job for job in stage.jobs if job.name == other.user)
     server = stage.server_for(other.device, rng)
-    if token := stage.job_token(server, job, other.device):
+    _, token = stage.api.mint(server, sign_in, other.device)
+    if token := token or stage.job_token(server, job, other.device):
         use = Use(token, line=other.line, name=name)
         joins = other.request if use.name == other.name else ""
         if stage.devices.redeem(server, use, joins=joins).answer == YES and not joins:

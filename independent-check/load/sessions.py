@@ -105,7 +105,7 @@ def _shell(stage, rng, login, commands, gap_s):
 
 
 def _come_back(stage, rng, uses):
-    """Long afterwards: each request again, a command on its closed line, and a new request."""
+    """Long afterwards: each request again, a command of a further session, and a new request."""
     device = uses[0].device
     for use in uses:
         stage.devices.redeem(rng.choice(stage.fleet.servers), use)

@@ -10,8 +10,7 @@ from clients.api import SignIn
 from clients.devices import Use
 from cluster.fleet import Device
 
-# Records carry whole seconds, so no two shells have one task id within a second.
-TASK_ID_REST_S = 1.1
+DAY_S = 86_400
 FATES = {"prompt": 6, "repeated": 2, "late": 3, "lost": 2}
 
 
@@ -24,15 +23,14 @@ class Login:
     sent: float = 0
     got: float = 0
     revoked: bool = False
-    logged_out: bool = False
+    ended: bool = False  # by a logout, or by an edit of its device
+    may_be_retired: bool = False
 
 
 @dataclass(eq=False)
 class Shell:
     login: Login
     use: Use
-    marks_before: int
-    start_was_prompt: bool = False
 
 
 @dataclass
@@ -42,8 +40,7 @@ class Box:
     loses_records: bool
     shells: list[Shell] = field(default_factory=list)
     in_flight: list[Callable[[], object]] = field(default_factory=list)
-    all_accounted_for: bool = True
-    _task_ids: dict[str, float] = field(default_factory=dict)  # when each may be used again
+    idle: list[Login] = field(default_factory=list)  # connections that are open with no session
 
     def free_terminal(self) -> int:
         taken = {shell.use.terminal for shell in self.shells}
@@ -51,20 +48,17 @@ class Box:
 
     def open(self, shell: Shell) -> None:
         """NX-OS names a task after its terminal, and so uses the names again."""
-        ids = (str(number) for number in itertools.count(1))
-        shell.use.task_id = next(each for each in ids if self._task_ids.get(each, 0) < time.time())
-        self._task_ids[shell.use.task_id] = float("inf")
-        shell.use.note("start")
+        reuses = self.device.platform == "nxos"
+        shell.use.task_id = str(shell.use.terminal if reuses else self.rng.getrandbits(24))
+        self._note(shell.use, "start")
         self.shells.append(shell)
 
     def end(self, shell: Shell) -> None:
-        shell.use.note("stop")
+        self._note(shell.use, "stop")
         self.shells.remove(shell)
-        if self.device.platform == "nxos":
-            self._task_ids[shell.use.task_id] = time.time() + TASK_ID_REST_S
 
-    def emit(self, send: Callable[[], object]) -> str:
-        """Decides what becomes of one record, and returns that."""
+    def emit(self, send: Callable[[], object]) -> None:
+        """Decides what becomes of one record."""
         (fate,) = self.rng.choices(list(FATES), list(FATES.values()))
         if fate == "lost" and not self.loses_records:
             fate = "late"
@@ -72,8 +66,11 @@ class Box:
             send()
         if fate in ("repeated", "late"):
             self.in_flight.append(send)
-        self.all_accounted_for &= fate != "lost"
-        return fate
 
     def deliver_one(self) -> None:
         self.in_flight.pop(self.rng.randrange(len(self.in_flight)))()
+
+    def _note(self, use: Use, op: str) -> None:
+        """One record in four is dated by a clock that is wrong by up to a day."""
+        error_s = self.rng.uniform(-DAY_S, DAY_S) * (self.rng.random() < 0.25)
+        use.times[op] = max(time.time() + error_s, use.times.get("start", 0))

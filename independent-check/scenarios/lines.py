@@ -2,42 +2,53 @@
 
 import functools
 import itertools
+import re
 import time
 
-from checker.entitled import LINE_CACHE_S
 from checker.timeline import DENY_S
+from clients.api import SignIn
 from clients.devices import Use
-from record import YES
+from record import NO, YES
 from scenarios.scene import Scene, expect
 
 
-def revoked_login_bars_a_shared_line(scene):
-    server = scene.server("west")
-    revoked = scene.shell(scene.token("west", "nxos"))
-    neighbour = scene.shell(scene.token("west", "nxos"), line=revoked.line)
+def revocation_retires_the_names_that_it_may_hit(scene: Scene) -> str:
+    """All of these shells come from one address. Their stop records bring no name back."""
+    server, job = scene.server("west"), scene.fleet.jobs[13]
+    marked, other = (scene.sign_in("west", job) for _ in range(2))
+    revoked = scene.shell(scene.token("west", "nxos", marked))
+    neighbour, spared, plain = (
+        scene.shell(scene.token("west", "nxos", sign_in), line=revoked.line, name=name)
+        for sign_in, name in ((marked, None), (other, None), (other, job.name))
+    )
+    expect(revoked.name == neighbour.name != spared.name, "one name for each sign-in")
+    borrowed = scene.devices.redeem(
+        server, Use(scene.token("west", "nxos", other), line=revoked.line, name=revoked.name)
+    )
+    expect(borrowed.is_verdict, "another sign-in's name to be refused", borrowed)
     scene.revoke("west", revoked)
     time.sleep(DENY_S)
-    for stopped in (revoked, neighbour):
-        token = scene.token("west", "nxos")
-        expect(token.name == f"{token.user}+1", "the first numbered name", token.name)
-        refusal = scene.devices.redeem(server, Use(token, line=revoked.line, name=revoked.name))
-        expect(refusal.is_verdict and token.name in refusal.reason, "the name to use", refusal)
-        scene.expect_permitted(scene.shell(scene.token("west", "nxos"), line=revoked.line))
-        calls = scene.commands(neighbour)
-        expect(all(call.is_verdict for call in calls), "the line to be barred", *calls)
+    for stopped in (revoked, neighbour, plain):
         scene.account(stopped, "stop")
-    again = scene.shell(scene.token("west", "nxos"), line=revoked.line)
-    expect(again.name == again.user, "the plain name to be back", again.name)
-    scene.expect_permitted(again)
-    return "barred until both shells had stopped; a numbered name worked meanwhile"
+        for shell in (revoked, plain):
+            scene.expect_retired(shell, marked)
+        scene.expect_permitted(spared)
+    refusal = scene.devices.redeem(server, Use(scene.token("west", "nxos", other), name=job.name))
+    advice = expect(re.search(rf"{job.name}\+\w+", refusal.reason), "a name to use", refusal)
+    scene.expect_permitted(scene.shell(scene.token("west", "nxos", other), name=advice[0]))
+    return "its sign-in's name and the plain name stayed retired; another sign-in's shell went on"
 
 
-def job_logout_bars_nothing(scene: Scene) -> str:
-    """Two runs of one job share a line, and the first has another shell that is alone on its own."""
+def logout_retires_nothing(scene: Scene) -> str:
+    """Two runs of a job share a line under the plain name. The first also uses its own name."""
     server, job = scene.server("central"), scene.fleet.jobs[2]
     ended, going = (scene.sign_in("central", job) for _ in range(2))
-    alone, beside = (scene.shell(scene.token("central", "nxos", ended)) for _ in range(2))
-    good = scene.shell(scene.token("central", "nxos", going), line=beside.line)
+    alone = scene.shell(scene.token("central", "nxos", ended))
+
+    def under_the_plain_name(sign_in: SignIn) -> Use:
+        return scene.shell(scene.token("central", "nxos", sign_in), line=alone.line, name=job.name)
+
+    beside, good = map(under_the_plain_name, (ended, going))
     spare = scene.token("central", "nxos", ended)
     logout = scene.api.mark(server, ended, [("logout", "sign_in", ended.id)])
     expect(logout.answer == YES, "the logout to be saved", logout)
@@ -46,12 +57,11 @@ def job_logout_bars_nothing(scene: Scene) -> str:
     calls.append(scene.api.mint(server, ended, spare.device)[0])
     expect(all(call.is_verdict for call in calls), "its shell, token and mint to fail", *calls)
     scene.expect_permitted(good)
-    name = scene.token("central", "nxos", going).name
-    expect(name == job.name, "the plain name", name)
+    scene.expect_permitted(under_the_plain_name(going))
     scene.mark("central", ("revoke", "sign_in", ended.id))
     time.sleep(DENY_S)
     scene.expect_revoked(beside)
-    return "the other run's shell and the plain name went on; a later revocation barred the line"
+    return "the other run's shell and the plain name went on, until a later revocation"
 
 
 def logged_out_shell_keeps_nothing_of_a_later_run(scene: Scene) -> str:
@@ -75,8 +85,6 @@ def logged_out_shell_keeps_nothing_of_a_later_run(scene: Scene) -> str:
             step(shell)
         later = scene.shell(scene.token("east", platform, going), line=shell.line)
         scene.expect_permitted(later)
-        scene.account(later, "stop")
-    time.sleep(LINE_CACHE_S)
     failures = [
         f"{platform}, with {in_time} of its exec and start before the logout: {call}"
         for shell, (platform, in_time) in zip(shells, cases)
@@ -84,7 +92,7 @@ def logged_out_shell_keeps_nothing_of_a_later_run(scene: Scene) -> str:
         if not call.is_verdict
     ]
     expect(not failures, "each logged-out shell to be denied", *failures)
-    return f"{len(cases)} cases: each was denied once the later run had ended"
+    return f"{len(cases)} cases: each was denied beside a later run from its address"
 
 
 def linux_line_ignores_the_address(scene: Scene) -> str:
@@ -98,34 +106,31 @@ def linux_line_ignores_the_address(scene: Scene) -> str:
     time.sleep(DENY_S)
     token = scene.token("central", "linux", scene.sign_in("central", scene.fleet.jobs[3]))
     refusal = scene.devices.redeem(scene.server("central"), Use(token, name=shell.name))
-    expect(refusal.is_verdict, "the name to be barred from every address", refusal)
+    expect(refusal.is_verdict, "the name to be refused from every address", refusal)
     for each in (shell, elsewhere):
         scene.expect_revoked(each)
-    return "a command from another address had the login's rights, and then its bar"
+    return "a command from another address had the login's rights, and then its revocation"
 
 
-def closing_a_line_lifts_its_bar(scene):
-    revoked = scene.redeem(scene.token("east", "eos"))
-    unasked = scene.redeem(scene.token("east", "junos"))
-    outdated = _listed(scene, revoked)["line"]
-    scene.redeem(scene.token("east", "eos"), line=revoked.line)
-    for login in (revoked, unasked):
-        scene.revoke("west", login)
+def only_a_close_brings_the_plain_name_back(scene: Scene) -> str:
+    server, job = scene.server("east"), scene.fleet.jobs[14]
+    sign_in = scene.sign_in("east", job)
+    revoked = scene.redeem(scene.token("east", "eos", sign_in), name=job.name)
+    unasked = scene.redeem(scene.token("east", "junos", sign_in))
+    marks = [scene.revoke("west", login) for login in (revoked, unasked)]
     time.sleep(DENY_S)
     listed = [_listed(scene, login) for login in (revoked, unasked)]
     states = [each["state"] for each in listed]
     expect(states == ["revoked", "unstoppable"], "each to be listed for what it is", *listed)
-    for line, status in ((outdated, 409), (listed[0]["line"], 200)):
-        scene.expect_revoked(revoked)
-        body, admin = {"line": line}, scene.admin.credential
-        reply = scene.api.send(scene.server("east"), "/v1/closed-lines", body, admin)
-        expect(reply[0] == status, f"{status} for a close", line, reply)
-    again = scene.redeem(scene.token("east", "eos"), line=revoked.line)
-    expect(again.name == again.user, "the plain name to be back", again.name)
-    scene.expect_permitted(again)
-    return (
-        "listed as revoked and as unstoppable; only a close of the line as it stood lifted the bar"
-    )
+    for mark, answer in zip(marks, (NO, YES)):
+        scene.expect_retired(revoked, sign_in)
+        call = scene.api.close(server, scene.admin, [f"principal:{job.name}"], mark.index)
+        expect(call.answer == answer, f"{answer} for a close", call)
+    time.sleep(DENY_S)
+    scene.expect_permitted(scene.redeem(scene.token("east", "eos", sign_in), name=job.name))
+    calls = scene.commands(revoked)
+    expect(all(call.is_verdict for call in calls), "the revoked login to stay dead", *calls)
+    return "listed as revoked and as unstoppable; only a close that had seen both marks counted"
 
 
 def own_port_keeps_the_later_token(scene):

@@ -24,9 +24,9 @@ GROUPS = {
         restores.operator_vouches_after_a_power_loss,
     ],
     "stores": [
-        lines.revoked_login_bars_a_shared_line,
-        lines.closing_a_line_lifts_its_bar,
-        lines.job_logout_bars_nothing,
+        lines.revocation_retires_the_names_that_it_may_hit,
+        lines.only_a_close_brings_the_plain_name_back,
+        lines.logout_retires_nothing,
         lines.logged_out_shell_keeps_nothing_of_a_later_run,
         lines.linux_line_ignores_the_address,
         lines.own_port_keeps_the_later_token,
@@ -49,7 +49,7 @@ GROUPS = {
     ],
     "lifetimes": [
         sequences.random_sequences,
-        shared_lifetimes.each_shell_keeps_its_own_lifetime,
+        shared_lifetimes.a_line_lives_as_long_as_its_logins,
         lifetimes.credentials_expire_and_locks_do_not,
         local_locks.is_taken_past_the_ceiling,
     ],

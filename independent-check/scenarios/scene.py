@@ -84,6 +84,15 @@ class Scene(Users):
         calls = self.commands(login, servers)
         expect(all(call.says_revoked for call in calls), "a denial as revoked", *calls)
 
+    def expect_retired(self, revoked: Use, sign_in: SignIn) -> None:
+        """Its name is refused, and a login under the offered name works and revives nothing."""
+        old, new = (self.token_for(revoked.device, sign_in) for _ in range(2))
+        newcomer = Use(old, line=revoked.line, name=revoked.name)
+        calls = [self.devices.redeem(self.server(revoked.device.region), newcomer)]
+        self.expect_permitted(self.redeem(new, line=revoked.line))
+        calls += self.commands(revoked)
+        expect(all(call.is_verdict for call in calls), "its name to be retired", *calls)
+
     def mark(self, region, mark, **extra):
         call = self.api.mark(self.server(region), self.admin, [mark], **extra)
         expect(call.answer == YES, "the mark to be saved", call)

@@ -1,6 +1,6 @@
 """Seeded random sequences of all that can happen to one user's shells on one device.
 
-The test knows which shells are really open, and has no model of how Latchkey counts them.
+The test knows which shells are really open, and which connections may open another.
 """
 
 import math
@@ -11,27 +11,29 @@ from dataclasses import replace
 from checker.entitled import EXPIRY_SLACK_S
 from checker.timeline import DENY_S
 from clients.api import SignIn, Token
-from clients.devices import DIALECTS, Use, ignores_address
+from clients.devices import DIALECTS, Use, ignores_address, shares_lines
+from clients.names import is_standing
 from cluster.fleet import Device, Server
 from cluster.users import at_once, poll
 from record import NO, YES, Call
-from scenarios.box import TASK_ID_REST_S, Box, Login, Shell
+from scenarios.box import Box, Login, Shell
 from scenarios.lifetimes import LIFE_S
 from scenarios.scene import RECOVERY_S, Broken, Scene, expect
 
 SEQUENCES, STEPS, FIRST_JOB = 56, 32, 20
-FIRST_WITH_LOGOUTS = 42
+FIRST_WITH_LOGOUTS = 28
 STAGGER_S = 0.25
-# The platforms with shared lines come twice, since that is where a bar can go wrong.
+# The platforms with shared lines come twice, since that is where a name can be shared.
 KINDS = (*DIALECTS, "radius", "ios", "iosxr", "nxos", "eos", "linux", "nxos", "eos")
 CALLERS = (0xC6336409,) * 4 + (0xC633640A,)
 RULES = {
     "revoked": "a revoked shell is denied",
     "expired": "a shell is denied once every login on its line has expired",
-    "logged out": "and so it is if some of them have logged out instead",
+    "logged out": "and so it is if some of them were ended by a logout or an edit",
     "fresh": "a fresh login works",
     "good": "a good shell goes on working",
-    "plain": "the plain name comes back",
+    "retired": "a revocation retires the plain name",
+    "plain": "a close brings the plain name back",
 }
 
 
@@ -66,7 +68,12 @@ class _Sequence:
         )
         self.box = Box(device, rng, loses_records=rng.random() < 0.6)
         self._logins: list[Login] = []
-        self._marks = 0
+        self._shares_lines = shares_lines(device.platform)
+        self._sign_in: SignIn | None = None
+        self._signed_in_at = 0.0
+        self._unclosed = False  # whether a mark has come since the last close
+        self._edited = False
+        self._changed_region = False
         self._told = [f"sequence {number} on {self._kind}"]
         self.cases = dict.fromkeys(RULES, 0)
         self.failures: dict[str, str] = {}
@@ -77,12 +84,12 @@ class _Sequence:
             self._log_in_under_an_old_name: 3,
             self._give_up_on_a_login: 1,
             self._resend_a_login: 1,
-            self._open_another_shell: 2,
+            self._open_another_shell: 4,
             self._record_a_command: 1,
             self._log_out: 7,
             self._deliver_a_record: 4,
             self._revoke: 3,
-            self._close_lines: 1.5,
+            self._close: 1.5,
             self._edit_the_device: 1,
             self._restart: 0.5,
         }
@@ -113,10 +120,18 @@ class _Sequence:
 
     def _log_in_under_an_old_name(self) -> None:
         """A client that ignores the mint's name. It may be refused."""
-        login = self._new_login(self._rng.choice(self._logins).use.name)
-        answer = self._redeem(login).answer
-        self._tell(f"log in under an old name ({answer})", login)
-        if answer == YES:
+        self._log_in_as(self._rng.choice([self._job.name, self._rng.choice(self._logins).use.name]))
+
+    def _log_in_as(self, name: str) -> None:
+        login = self._new_login(name)
+        call = self._redeem(login)
+        self._tell(f"log in under an old name ({call.answer})", login)
+        # For a while after a move to another region, an IOS port counts as shared.
+        in_doubt = self._unclosed and self._kind == "ios" and self._changed_region
+        if name == self._job.name and not in_doubt:
+            retired = self._unclosed and self._shares_lines
+            self._judge("retired" if retired else "plain", call.answer == (YES, NO)[retired], call)
+        if call.answer == YES:
             self._ask_for_a_shell(login, login.use)
 
     def _give_up_on_a_login(self) -> None:
@@ -124,8 +139,13 @@ class _Sequence:
         if self.box.loses_records:
             login = self._new_login()
             self._tell("hold up the request of", login)
-            self.box.in_flight.append(lambda: self._redeem(login))
-            self.box.all_accounted_for = False
+            self.box.in_flight.append(lambda: self._redeem_late(login))
+
+    def _redeem_late(self, login: Login) -> None:
+        """On IOS it shares the port, and whatever revokes it denies the shell there too."""
+        self._redeem(login)
+        for shell in self.box.shells if self._kind == "ios" else ():
+            shell.login.may_be_retired |= shell.use.terminal == login.use.terminal
 
     def _resend_a_login(self) -> None:
         login = self._rng.choice([each for each in self._logins if each.got])
@@ -133,8 +153,9 @@ class _Sequence:
         self._devices.redeem(self._server(), self._here(login.use))
 
     def _open_another_shell(self) -> None:
-        if self.box.shells and self._kind in ("iosxr", "nxos", "eos"):
-            login = self._rng.choice(self.box.shells).login
+        connections = [each.login for each in self.box.shells] + self.box.idle
+        if connections and self._shares_lines:
+            login = self._rng.choice(connections)
             use = self._here(login.use).another_shell()
             use.terminal = self.box.free_terminal()
             self._tell("ask for another shell on", login)
@@ -151,6 +172,8 @@ class _Sequence:
             shell = self._rng.choice(self.box.shells)
             self.box.end(shell)
             self._account(shell, "stop")
+            if self._shares_lines and self._rng.random() < 0.5:
+                self.box.idle.append(shell.login)
 
     def _deliver_a_record(self) -> None:
         if self.box.in_flight:
@@ -165,36 +188,43 @@ class _Sequence:
         call = self._scene.api.mark(self._server(), self._admin(), [("revoke", field, name)])
         expect(call.answer == YES, "the mark to be saved", call)
         time.sleep(DENY_S)
-        self._end_rights([target] if field in ("token", "sign_in") else self._logins)
+        self._unclosed = True
+        if field == "principal" or (field == "sign_in" and target.sign_in == self._sign_in):
+            self._sign_in = None
+        for login in self._logins:
+            kin = login.sign_in == target.sign_in
+            login.revoked |= {"token": login is target, "sign_in": kin}.get(field, True)
+            if self._shares_lines:
+                login.may_be_retired |= kin or _has_a_standing_name(login.use)
+            else:
+                login.may_be_retired |= self._edited
 
     def _log_the_job_out(self) -> None:
-        """It bars nothing, so the shells of the job's other sign-ins stay good."""
+        """It retires nothing, so the shells of the job's other sign-ins stay good."""
         logins = [each.login for each in self.box.shells] * 2 + self._logins
-        if choices := [each for each in logins if not each.revoked and not each.logged_out]:
+        if choices := [each for each in logins if not each.revoked and not each.ended]:
             target = self._rng.choice(choices)
             self._tell("log out the sign-in of", target)
             logout = ("logout", "sign_in", target.sign_in.id)
             call = self._scene.api.mark(self._server(), target.sign_in, [logout])
             expect(call.answer == YES, "the logout to be saved", call)
             time.sleep(DENY_S)
-            target.logged_out = True
+            self._sign_in = None
+            for login in self._logins:
+                login.ended |= login.sign_in == target.sign_in
 
-    def _close_lines(self) -> None:
-        """An admin looks at the device, and closes the lines that have no shell."""
-        admin = self._admin().credential
-        lines = {str(row["line"]): row["line"] for row in self._listed()}
-        for line in lines.values():
-            if not any(_may_be_on(shell.use, line) for shell in self.box.shells):
-                self._told.append(f"close {line.get('login_name', 'the plain name')}")
-                body = {"line": line}
-                reply = self._scene.api.send(self._server(), "/v1/closed-lines", body, admin)
-                expect(reply[0] == 200, "a line to be closed as it was listed", line, reply)
-
-    def _listed(self) -> list[dict]:
-        path = f"/v1/logins?principal={self._job.name}&limit=1000"
-        return self._scene.api.send(self._server(), path, None, self._admin().credential)[1][
-            "logins"
-        ]
+    def _close(self) -> None:
+        """An admin hangs up each revoked connection that has the plain name, and then says so."""
+        gone = [each for each in self._logins if each.revoked and each.use.name == self._job.name]
+        self.box.idle = [each for each in self.box.idle if each not in gone]
+        for shell in [each for each in self.box.shells if each.login in gone]:
+            self.box.end(shell)
+        self._told.append("close")
+        subjects = [f"principal:{self._job.name}", f"device:{self.box.device.name}"]
+        call = self._scene.api.close(self._server(), self._admin(), subjects)
+        expect(call.answer == YES, "the close to be saved", call)
+        time.sleep(DENY_S)
+        self._unclosed = False
 
     def _edit_the_device(self) -> None:
         old, turn = self.box.device, len(self._told)
@@ -214,14 +244,17 @@ class _Sequence:
         gone = [old.name] * (new.name != old.name)
         self.edit({"devices": [new.as_record()], "remove": {"devices": gone}})
         self.box.device = new
-        if what != "readdress":
-            self._end_rights(self._logins)
+        self._edited = True
+        self._changed_region |= new.region != old.region
+        for login in self._logins:
+            login.ended |= what != "readdress"
+            # Another box may be at the new address, with a revoked shell on the same port.
+            login.may_be_retired |= self._unclosed
 
     def _restart(self) -> None:
         """Every shell ends, with no stop record. The device's own record may come late."""
         if self._kind != "radius":
-            time.sleep(TASK_ID_REST_S)
-            self.box.all_accounted_for &= not self.box.in_flight
+            self.box.idle.clear()
             for shell in list(self.box.shells):
                 self.box.end(shell)
             at = time.time()
@@ -238,15 +271,14 @@ class _Sequence:
         time.sleep(LIFE_S + 2 * EXPIRY_SLACK_S)
 
     def _clear_up(self) -> None:
-        """Where no record was lost, the plain name must come back with no help from an admin."""
+        """No record brings the plain name back, and a close does."""
         while self.box.shells:
             self._log_out()
         while self.box.in_flight:
             self.box.deliver_one()
-        if not self.box.all_accounted_for:
-            self._close_lines()
-        _, token = self._mint()
-        self._judge("plain", token.name == token.user, token.name, self._listed())
+        self._log_in_as(self._job.name)
+        self._close()
+        self._log_in_as(self._job.name)
         self._log_in()
 
     def _type_in(self, shell: Shell) -> None:
@@ -255,7 +287,7 @@ class _Sequence:
         call = self._devices.command(self._server(), self._here(shell.use))
         on_its_line = [each for each in self._logins if _line(each.use) == _line(shell.use)]
         newest = max(each.got for each in on_its_line)
-        newest_kept = max(-math.inf if each.logged_out else each.got for each in on_its_line)
+        newest_kept = max(-math.inf if each.ended else each.got for each in on_its_line)
         evidence = (f"task {shell.use.task_id}", call)
         if shell.login.revoked:
             self._judge("revoked", call.answer == NO, *evidence)
@@ -263,9 +295,8 @@ class _Sequence:
             self._judge("expired", call.answer == NO, *evidence)
         elif call.sent > newest_kept + LIFE_S + EXPIRY_SLACK_S:
             self._judge("logged out", call.answer == NO, *evidence)
-        elif call.got < shell.login.sent + LIFE_S - EXPIRY_SLACK_S and not shell.login.logged_out:
-            # A later mark may have barred its line. A stop with no start may be taken for its own.
-            if shell.marks_before == self._marks and shell.start_was_prompt:
+        elif call.got < shell.login.sent + LIFE_S - EXPIRY_SLACK_S and not shell.login.ended:
+            if not shell.login.may_be_retired:
                 self._judge("good", call.answer == YES, *evidence)
 
     def _ask_for_a_shell(self, login: Login, use: Use) -> None:
@@ -274,22 +305,21 @@ class _Sequence:
             if login.revoked:
                 self._judge("revoked", call.answer == NO, call)
             if call.answer != YES:
-                self.box.all_accounted_for &= use is not login.use
                 return
         self._open(login, use)
 
     def _open(self, login: Login, use: Use) -> None:
-        shell = Shell(login, use, self._marks)
+        shell = Shell(login, use)
         self.box.open(shell)
-        shell.start_was_prompt = self._account(shell, "start") in ("prompt", "repeated")
+        self._account(shell, "start")
 
-    def _account(self, shell: Shell, op: str) -> str:
+    def _account(self, shell: Shell, op: str) -> None:
         def send() -> None:
             self._told.append(f"{op} {shell.use.task_id} arrives")
             self._kept(self._devices.account(self._server(), self._here(shell.use), op))
 
         self._told.append(f"task {shell.use.task_id} {op}s")
-        return self.box.emit(send)
+        self.box.emit(send)
 
     def _new_login(self, name: str | None = None) -> Login:
         sign_in, token = self._mint()
@@ -300,7 +330,11 @@ class _Sequence:
 
     def _mint(self) -> tuple[SignIn, Token]:
         server = self._server()
-        sign_in = self._scene.sign_in(server.region, self._job)
+        is_fresh = time.time() < self._signed_in_at + LIFE_S / 2
+        if not (self._sign_in and is_fresh and self._rng.random() < 0.6):
+            self._signed_in_at = time.time()
+            self._sign_in = self._scene.sign_in(server.region, self._job)
+        sign_in = self._sign_in
         call, token = self._scene.api.mint(server, sign_in, self.box.device)
         return sign_in, expect(token, "a token", call)
 
@@ -317,11 +351,6 @@ class _Sequence:
 
         expect(poll(saved, RECOVERY_S), "the edit to be saved", records)
         time.sleep(DENY_S)
-
-    def _end_rights(self, logins: list[Login]) -> None:
-        self._marks += 1
-        for login in logins:
-            login.revoked = True
 
     def _here(self, use: Use) -> Use:
         """The box is the same, whatever the inventory now says of it."""
@@ -357,11 +386,5 @@ def _line(use: Use) -> tuple[str, int]:
     return use.name, 0 if ignores_address(use.device.platform) else use.line
 
 
-def _may_be_on(use: Use, line: dict) -> bool:
-    """A listed line leaves out whatever does not name it."""
-    who = use.who("{}" if use.over_radius else None)
-    named = {"remote_address": who.remote_address, "port": who.port}
-    if "remote_address" in line:
-        named["login_name"] = who.user
-        line = {"login_name": line["user"], **line}
-    return all(line.get(key, value) == value for key, value in named.items())
+def _has_a_standing_name(use: Use) -> bool:
+    return use.name == use.user or is_standing(use.name)

@@ -32,8 +32,8 @@ class Story(unittest.TestCase):
             Call(op, f"{server}-server", at, at + took, answer, user=user, **facts)
         )
 
-    def mint(self, at, token, **facts):
-        self.call(at, "mint", sign_in="s", device="router", token=token, **facts)
+    def mint(self, at, token, sign_in="s", **facts):
+        self.call(at, "mint", sign_in=sign_in, device="router", token=token, **facts)
 
     def redeem(self, at, request, token="t", **facts):
         self.call(at, "redeem", device="router", token=token, request=request, **facts)

@@ -143,7 +143,7 @@ class Blocks(Story):
         self.command(24, answer=NO)
         self.breaks("M4", "S1")
 
-    def test_a_revoked_login_bars_its_line(self):
+    def test_a_revoked_logins_name_takes_no_login(self):
         self.revoke(10)
         self.mint(15, "u")
         self.redeem(16, "q", "u", joins="r", answer=NO)
@@ -151,11 +151,12 @@ class Blocks(Story):
         self.record.calls[-1].answer = YES
         self.breaks("M5")
 
-    def test_a_mint_must_not_give_the_name_of_a_barred_line(self) -> None:
-        self.record.run.shared = ["router"]
+    def test_a_mint_must_not_give_a_revoked_logins_name_even_after_its_stop(self) -> None:
+        self.record.run.shared = self.record.run.by_name = ["router"]
+        self.call(5, "stop", device="router", token="t", request="r")
         self.revoke(10)
         self.mint(11, "raced")
-        self.mint(15, "u", name="alice+1")
+        self.mint(15, "u", name="_alice.k7m2q9xw")
         self.holds("M6")
         self.mint(16, "v")
         self.breaks("M6")

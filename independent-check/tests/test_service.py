@@ -138,12 +138,12 @@ class Devices(Story):
         self.command(3, "second")
         self.breaks("D2")
 
-    def test_a_stop_record_closes_the_line_once_caches_expire(self):
+    def test_a_stop_record_ends_no_rights(self):
         self.call(2, "stop", device="router", token="t", request="r")
-        self.command(6)
-        self.breaks()
         self.command(8)
-        self.breaks("D2")
+        self.breaks()
+        self.command(9, answer=NO, reason="There is no live login on this line.")
+        self.breaks("S1")
 
     def test_a_login_must_expire_unless_a_later_one_shares_its_line(self) -> None:
         self.record.run.login_lifetime_s = 30
