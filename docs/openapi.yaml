@@ -316,7 +316,7 @@ paths:
   /v1/closed-lines:
     post:
       operationId: closeLine
-      summary: End the logins on a line, and lift its bar. For admins. A 409 means that it has changed since it was listed, that its record has moved, or that its hand-over is due. After a 503 it may or may not be closed.
+      summary: End the logins on a line, and take it off the list. It brings no retired name back. For admins. A 409 means that it has changed since it was listed. After a 503 it may or may not be closed.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/CloseRequest"}}}
@@ -324,6 +324,27 @@ paths:
         "200":
           description: This line is closed, whether or not it was open.
           content: {application/json: {schema: {$ref: "#/components/schemas/LineSpec"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/retired-names:
+    get:
+      operationId: retiredNames
+      summary: Whose plain login names wait for a close. For admins, and the right read. A 409 means that feature level 5 is not committed.
+      responses:
+        "200":
+          description: All of them.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RetiredNamesReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/closed-names:
+    post:
+      operationId: closeNames
+      summary: Vouch that no revoked shell is left under these plain names, which brings them back, all or nothing. For admins. A 409 means that one was retired again after the listing, or that a region did not answer.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CloseNamesRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/audit:
     get:
@@ -548,6 +569,30 @@ components:
       properties:
         committed: {type: integer}
         supported: {type: integer, description: The newest feature level of the server that answers.}
+        retired: {type: array, items: {type: string}, description: "The ids of the principals and devices whose plain names this upgrade retired, or would retire."}
+    RetiredNamesReply:
+      type: object
+      required: [retired, unanswered]
+      properties:
+        retired:
+          type: array
+          items: {$ref: "#/components/schemas/Retired"}
+        seen: {type: integer, format: int64, description: What a close takes back. Absent if a region did not answer.}
+        unanswered: {type: array, items: {type: string}}
+    Retired:
+      type: object
+      required: [subject, index]
+      properties:
+        subject: {type: string, description: "principal:NAME, device:NAME, or era for every name after a restore or an override."}
+        index: {type: integer, format: int64, description: That of the newest change that retired its names.}
+    CloseNamesRequest:
+      type: object
+      required: [request_id, subjects, seen]
+      properties:
+        request_id: {type: string}
+        subjects: {type: array, minItems: 1, maxItems: 5000, items: {type: string}, description: As they are listed.}
+        seen: {type: integer, format: int64, description: From the listing that was taken before the boxes were checked.}
+        reason: {type: string}
     BackupReply:
       type: object
       required: [id, index, time, pieces]
@@ -942,7 +987,7 @@ components:
         protocol: {type: string, enum: [tacacs, radius, any], description: With any it stands for every line of the user on the device.}
         remote_address: {type: string}
         port: {type: string}
-        login_name: {type: string, description: "Present if it is a numbered name, such as alice+1."}
+        login_name: {type: string, description: "Present unless it is the plain name, as with alice+k7m2q9xd."}
         box: {type: string, description: "The device's own address, if its record is a network."}
         seen: {type: string, description: "Names the state that was listed. Send it back unchanged, and a close ends nothing newer."}
     CloseRequest:

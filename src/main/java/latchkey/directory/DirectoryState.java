@@ -141,11 +141,13 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
 
   private Saved found(Account admin, int level) {
     publish(new Delta.Edited(admin.edits()));
-    return raise(level);
+    return raise(level, new Delta.Raised(level));
   }
 
+  /** With no list of the names that are barred, or that a lost history retired, all must be. */
   private Saved raise(int level) {
-    return raise(level, new Delta.Raised(level));
+    boolean gainsNames = Feature.LOGIN_NAMES.isOnAt(level) && !Feature.LOGIN_NAMES.isOnAt(level());
+    return raise(level, gainsNames ? new Delta.Upgraded(level, List.of(), true) : new Delta.Raised(level));
   }
 
   private Saved raise(int level, Delta commit) {

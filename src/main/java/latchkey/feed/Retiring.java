@@ -25,10 +25,10 @@ final class Retiring {
           old.closing(subjects, era, index, saw);
       case Delta.Upgraded(_, List<Subject> retired, boolean era) ->
           begun(before, era).retiring(retired, index);
-      // A cluster is founded in this way, and a restored one regains its level.
+      // Only a new cluster gains names in this way.
       case Delta.Raised(int level) ->
           old.begunAt() == 0 && Feature.LOGIN_NAMES.isOnAt(level)
-              ? begun(before, Eras.of(index) > 0)
+              ? begun(before, false)
               : old;
       case Delta.Staged _, Delta.Discarded _, Delta.HorizonMoved _, Delta.Grown _, Delta.Lost _ ->
           old;

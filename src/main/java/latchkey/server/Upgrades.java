@@ -71,8 +71,11 @@ public final class Upgrades {
         fields);
   }
 
-  /** Older levels list their bars less fully, so the last that counts shells comes first. */
-  private CompletableFuture<Saved> raise(SignIn by) {
+  /**
+   * The commit alone, with no check of the processes and no audit record. Call it on the loop. Older
+   * levels list their bars less fully, so the last that counts shells is committed first.
+   */
+  public CompletableFuture<Saved> raise(SignIn by) {
     var directory = new DirectoryClient(ahead);
     if (hasNames()) {
       return directory.raise(by, Level.NEWEST);

@@ -3,6 +3,7 @@ package latchkey.feed;
 import static java.util.stream.Collectors.groupingBy;
 import static latchkey.feed.NameStory.ALICE;
 import static latchkey.feed.NameStory.SUSPECT;
+import static latchkey.feed.NameStory.lineOf;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -343,11 +344,6 @@ final class NameExplorer {
     long redeemedAt = without == NameRule.LATER_RETIREMENT_KILLS ? view.index() : login.redeemedAt;
     boolean doubted = (inDoubt || login.carried) && without != NameRule.DOUBT;
     return view.names().fate(login.token, login.line, redeemedAt, doubted) == Fate.LIVE;
-  }
-
-  private static Line lineOf(Device record, Prefix address, LoginName name) {
-    String box = record.prefix().isHost() ? "" : address.toString();
-    return Line.of(record.name(), record.platform().lineKind(), box, name, "desk", "tty0");
   }
 
   private static <T> List<T> plus(List<T> some, T more) {

@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.Edit;
+import latchkey.model.Line;
+import latchkey.model.LoginName;
 import latchkey.model.Mark;
 import latchkey.model.Minted;
 import latchkey.model.Platform;
@@ -54,6 +56,11 @@ final class NameStory {
     List<Bytes> secrets = List.of(new Bytes(new byte[1]));
     return new Edit.PutDevice(
         new Device(name, prefix, platform, region, List.of(), secrets, false, 0, false));
+  }
+
+  static Line lineOf(Device record, Prefix address, LoginName name) {
+    String box = record.prefix().isHost() ? "" : address.toString();
+    return Line.of(record.name(), record.platform().lineKind(), box, name, "desk", "tty0");
   }
 
   static Delta edit(Edit... edits) {

@@ -27,7 +27,7 @@ public final class Samples {
     return samples;
   }
 
-  static Path releasedFolder(int level, String kind) {
+  public static Path releasedFolder(int level, String kind) {
     return RELEASES.resolve("level-" + level).resolve(kind);
   }
 

@@ -10,6 +10,7 @@ import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class LoginNameTest {
@@ -39,6 +40,30 @@ class LoginNameTest {
         assertThat(abbreviations.read(text, estate)).isEqualTo(name);
         assertThat(abbreviations.read(name.text(), estate)).isEqualTo(name);
         assertThatThrownBy(() -> Names.principal(text)).isInstanceOf(Refused.class);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everyTaggedNameFitsEveryLimitAndIsReadBack(LoginName.Spelling spelling) {
+    Estate estate = estateOf(PRINCIPALS);
+    var abbreviations = new Abbreviations();
+    for (int limit = 16; limit <= 80; limit++) {
+      var platform = new Platform("any", LineKind.SHARED, false, false, limit, spelling);
+      for (String principal : PRINCIPALS) {
+        LoginName own = LoginName.ofSignIn(new SignIn(principal, 1, 0, 1, 1), "router", limit);
+        for (LoginName name : List.of(own, LoginName.standing(principal, limit))) {
+          String text = name.textOn(platform, Level.NEWEST);
+
+          assertThat(text.length()).isLessThanOrEqualTo(limit);
+          assertThat(abbreviations.read(text, estate, Level.NEWEST)).isEqualTo(name);
+          assertThat(name.isOfASignIn()).isEqualTo(name.equals(own));
+          assertThat(Abbreviations.principalOf(text, estate)).isEqualTo(principal);
+          assertThat(LoginName.isNumbered(text)).isFalse();
+          assertThat(abbreviations.read(text, estate, Feature.LOGIN_NAMES.level() - 1))
+              .isEqualTo(new LoginName(text, 0));
+        }
       }
     }
   }

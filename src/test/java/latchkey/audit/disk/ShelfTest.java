@@ -36,6 +36,7 @@ import latchkey.audit.Records;
 import latchkey.audit.Search;
 import latchkey.audit.Stored;
 import latchkey.lab.Patience;
+import latchkey.formats.Samples;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +83,23 @@ class ShelfTest {
     for (String server : List.of("s0", "s1")) {
       assertThat(Stored.parseAll(kept).stream().filter(it -> it.server().equals(server)))
           .isEqualTo(all.stream().filter(it -> it.server().equals(server)).toList());
+    }
+  }
+
+  /** A server's open file; and a member's closed file, with a segment that was still growing. */
+  @ParameterizedTest
+  @ValueSource(strings = {"audit-of-a-server", "audit-copies"})
+  void everyRecordInTheStoredSamplesIsFound(String kind) throws IOException {
+    Path written = Samples.releasedFolder(4, "audit-of-a-server").resolve("audit.jsonl");
+    for (Path file : Samples.filesIn(Samples.releasedFolder(4, kind))) {
+      Files.copy(file, dir.resolve(file.getFileName()));
+    }
+
+    try (Shelf shelf = start(1 << 20, KEEP_ALL)) {
+      assertThat(find(shelf, List.of(), 0, Long.MAX_VALUE, 999))
+          .hasSize(47)
+          .containsExactlyInAnyOrderElementsOf(Stored.parseAll(Files.readString(written)));
+      assertThat(find(shelf, List.of(new Key(EVENT, "mint")), 0, Long.MAX_VALUE, 999)).hasSize(1);
     }
   }
 

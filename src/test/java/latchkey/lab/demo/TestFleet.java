@@ -17,6 +17,7 @@ import java.util.List;
 import latchkey.api.ChangesRequest;
 import latchkey.api.DeviceSpec;
 import latchkey.api.SignInRequest;
+import latchkey.api.TokenReply;
 import latchkey.client.Client;
 import latchkey.client.HttpsTransport;
 import latchkey.client.Transport;
@@ -87,10 +88,21 @@ public final class TestFleet implements AutoCloseable {
   }
 
   public String mint(String job, LabFile.Device device) {
+    return minted(job, device).token();
+  }
+
+  /** Gives the name that the mint offered. */
+  public String logInAsOffered(String job, LabFile.Device device, String port) {
+    TokenReply minted = minted(job, device);
+    assertThat(logIn(minted.user(), device, port, minted.token())).isEqualTo("yes");
+    return minted.user();
+  }
+
+  private TokenReply minted(String job, LabFile.Device device) {
     Client client = client(device);
     String key =
         lab.jobs().stream().filter(it -> it.name().equals(job)).findAny().orElseThrow().key();
-    return client.mint(signIn(client, key), device.name()).join().token();
+    return client.mint(signIn(client, key), device.name()).join();
   }
 
   /** "yes", or "no" and the refusal's code in brackets. */
