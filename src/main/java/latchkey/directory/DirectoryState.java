@@ -147,7 +147,8 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   /** With no list of the names that are barred, or that a lost history retired, all must be. */
   private Saved raise(int level) {
     boolean gainsNames = Feature.LOGIN_NAMES.isOnAt(level) && !Feature.LOGIN_NAMES.isOnAt(level());
-    return raise(level, gainsNames ? new Delta.Upgraded(level, List.of(), true) : new Delta.Raised(level));
+    return raise(
+        level, gainsNames ? new Delta.Upgraded(level, List.of(), true) : new Delta.Raised(level));
   }
 
   private Saved raise(int level, Delta commit) {

@@ -152,7 +152,7 @@ public final class NameRules {
       return false;
     }
     // The shard of the box's former record may have lagged, and taken a newer login.
-    boolean hadTwoRecords = tenure.leftAt() > marks.horizon();
+    boolean hadTwoRecords = isRecent(tenure.leftAt());
     return mayBeShared(tenure, token) || (retiredSince && hadTwoRecords);
   }
 
@@ -163,11 +163,17 @@ public final class NameRules {
    */
   private boolean mayBeShared(@Nullable Tenure tenure, Minted token) {
     return tenure != null
-        && (tenure.takenAt() > token.mintIndex() || tenure.crossedAt() > marks.horizon());
+        && (tenure.takenAt() > token.mintIndex() || isRecent(tenure.crossedAt()));
   }
 
   private boolean hasCrossed(String device) {
-    return retirements.ofDevice(device).crossedAt() > marks.horizon();
+    return isRecent(retirements.ofDevice(device).crossedAt());
+  }
+
+  /** A new era moves the horizon too, though no time has passed. */
+  private boolean isRecent(long edit) {
+    Retirement era = retirements.era();
+    return edit > marks.horizon() || (edit != 0 && era.isOpen() && era.retiredAt() == marks.horizon());
   }
 
   private boolean isCurrent(LoginName name, Minted token) {

@@ -93,8 +93,10 @@ final class AddressChange {
     if (takenAt != 0 || leftAt != 0 || known.leftBy().isPresent()) {
       long crossedAt = crossed ? leftAt : known.crossedAt();
       tenures.add(new Tenure(address, takenAt, leftAt, crossedAt, Optional.empty()));
-      if (crossedAt != 0) {
-        Retirements.change(devices, to.name(), it -> it.crossed(crossedAt));
+      // A network passes on the crossings of its single boxes too.
+      long inside = address.isHost() ? 0 : giver.map(it -> it.names().crossedAt()).orElse(0L);
+      if (crossedAt != 0 || inside != 0) {
+        Retirements.change(devices, to.name(), it -> it.crossed(Math.max(crossedAt, inside)));
       }
     }
   }

@@ -36,19 +36,22 @@ public record Retirements(
         begunAt, era, byName(principals), byName(devices), Tenures.NONE.with(tenures));
   }
 
+  /** With nothing retired yet. */
+  public static Retirements begun(long index) {
+    return of(index, Retirement.NONE, List.of(), List.of(), List.of());
+  }
+
   /**
-   * With nothing retired yet.
-   *
-   * @param lostAddresses those whose boxes may have revoked shells from under a record that was
-   *     lost. A record that takes one later has its plain names retired
+   * The boxes at these addresses may have revoked shells from under a record that was lost, and
+   * nobody checks a box that has no record. So one that takes such an address later inherits this.
    */
-  public static Retirements begun(long index, Estate estate, List<Prefix> lostAddresses) {
+  public Retirements losing(List<Prefix> addresses, long index, Estate estate) {
     List<Tenure> lost =
-        lostAddresses.stream()
+        addresses.stream()
             .filter(address -> estate.deviceAt(address) == null)
             .map(address -> Tenure.lost(address, index))
             .toList();
-    return of(index, Retirement.NONE, List.of(), List.of(), lost);
+    return new Retirements(begunAt, era, principals, devices, tenures.with(lost));
   }
 
   public Retirement ofPrincipal(String name) {

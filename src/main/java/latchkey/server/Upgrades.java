@@ -72,8 +72,8 @@ public final class Upgrades {
   }
 
   /**
-   * The commit alone, with no check of the processes and no audit record. Call it on the loop. Older
-   * levels list their bars less fully, so the last that counts shells is committed first.
+   * The commit alone, with no check of the processes and no audit record. Call it on the loop.
+   * Older levels list their bars less fully, so the last that counts shells is committed first.
    */
   public CompletableFuture<Saved> raise(SignIn by) {
     var directory = new DirectoryClient(ahead);

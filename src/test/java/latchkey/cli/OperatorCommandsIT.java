@@ -75,10 +75,12 @@ class OperatorCommandsIT {
   }
 
   @Test
-  void onlyAnAdminLiftsABarAndThatIsAudited() throws Exception {
+  void onlyAnAdminBringsAPlainNameBackAndThatIsAudited() throws Exception {
     LabFile.Device device = fleet.device("west-nxos-0");
     assertThat(fleet.logIn("job-2", device, "0")).isEqualTo("yes");
-    assertThat(run(0, "revoke job-2")).contains("west: enforced").doesNotContain("west-nxos-0");
+    assertThat(run(0, "revoke job-2"))
+        .contains("west: enforced", "logins close --user job-2")
+        .doesNotContain("west-nxos-0");
     assertThat(fleet.logIn("job-2", device, "0")).isEqualTo("no (barred)");
     assertThat(run(0, "logins --user job-2")).containsPattern("west-nxos-0 .* revoked");
 
@@ -87,8 +89,13 @@ class OperatorCommandsIT {
         .contains("Only an admin");
     assertThat(run(0, "logins close job-2 west-nxos-0 --reason checked --region west"))
         .contains("Closed the line of job-2 on west-nxos-0");
+    assertThat(fleet.logIn("job-2", device, "0")).isEqualTo("no (barred)");
+    assertThat(run(1, "logins close --user job-2 --key-file " + key)).contains("Only an admin");
+    assertThat(run(0, "logins close --user job-2 --reason looked --region west"))
+        .contains("Brought back the plain name job-2");
 
     assertThat(fleet.logIn("job-2", device, "0")).isEqualTo("yes");
+    awaitAudit("west", "\"close_name\",\"outcome\":\"ok\"", ":admin", "principal:job-2", "looked");
     awaitAudit("west", "\"close_line\",\"outcome\":\"ok\"", ":admin", "west-nxos-0", "checked");
     awaitAudit("west", "\"list_logins\",\"outcome\":\"not_admin\"", ":job-2");
   }
@@ -98,17 +105,58 @@ class OperatorCommandsIT {
     LabFile.Device good = fleet.device("west-eos-0");
     assertThat(fleet.logIn("job-11", fleet.device("west-nxos-0"), "0")).isEqualTo("yes");
     run(0, "revoke job-11");
-    assertThat(fleet.logIn("job-11", good, "0")).isEqualTo("yes");
+    String name = fleet.logInAsOffered("job-11", good, "0");
 
     assertThat(run(0, "logins close --user job-11 --dry-run"))
-        .contains("Would close the line of job-11 on west-nxos-0");
-    assertThat(run(0, "logins close --user job-11"))
-        .contains("Closed the line of job-11 on west-nxos-0")
-        .containsPattern("Left open.*job-11 on west-eos-0");
+        .contains("Would bring back the plain name job-11");
+    assertThat(run(0, "logins close --user " + name))
+        .contains("Brought back the plain name job-11");
 
+    assertThat(fleet.run(name, good, "0", "show version")).isEqualTo("yes");
     assertThat(run(0, "logins --user job-11")).contains("west-eos-0").doesNotContain("nxos");
     run(0, "logins close --user job-11 --all");
     assertThat(json("logins --user job-11").get("logins")).isEmpty();
+  }
+
+  @Test
+  void aNameComesBackOnlyIfItWasListedAfterItsLastRevocation() throws Exception {
+    String close = "logins close --device east-eos-0 --region east";
+    assertThat(run(0, "lock device:east-eos-0")).contains("logins close --device east-eos-0");
+    assertThat(run(0, "unlock device:east-eos-0")).contains("logins close --device east-eos-0");
+    assertThat(run(4, close)).contains("you have not listed it");
+    assertThat(run(0, "logins --device east-eos-0")).contains("the plain names on east-eos-0");
+    run(0, "revoke device:east-eos-0");
+
+    assertThat(run(4, close)).contains("you have not listed it");
+    assertThat(fleet.logIn("job-14", fleet.device("east-eos-0"), "0")).isEqualTo("no (barred)");
+
+    run(0, close + " --dry-run");
+    run(0, close);
+    assertThat(fleet.logIn("job-14", fleet.device("east-eos-0"), "0")).isEqualTo("yes");
+  }
+
+  @Test
+  void everyCommandTakesAnyNameOfAPrincipal() throws Exception {
+    String job = "a-job-whose-name-is-too-long-for-a-tag";
+    Launcher.run(dir, "new", "job", job, "--groups", "operator", "--dir", dir);
+    run(0, "apply " + dir.resolve(job + ".yaml"));
+    String name =
+        json("token west-nxos-0 --key-file " + dir.resolve(job + ".key")).get("user").asString();
+    assertThat(name).hasSize(28);
+
+    assertThat(run(0, "get principals " + name)).contains(job);
+    assertThat(run(0, "access " + name)).contains("operator");
+    assertThat(run(0, "policy explain " + name + " west-nxos-0 show clock")).contains("operator");
+    assertThat(run(0, "audit --user " + name)).contains(job);
+    assertThat(run(0, "lock " + name)).contains("west: enforced", "--user " + job);
+    assertThat(run(0, "get locks " + name)).contains(job);
+    assertThat(run(0, "logins --user " + name)).contains("the plain name " + job);
+    run(0, "unlock " + name);
+    assertThat(run(0, "logins close --user " + name))
+        .contains("Brought back the plain name " + job);
+    Path removal =
+        Files.writeString(dir.resolve("gone.yaml"), "remove: {principals: [" + job + "]}");
+    assertThat(run(0, "apply " + removal)).contains("logins close --user " + job);
   }
 
   @Test
@@ -176,6 +224,8 @@ class OperatorCommandsIT {
             .contains("central: enforced.", "east: cut off", "Logins in east are unknown.");
         assertThat(run(4, "logins --region west")).contains("east did not answer");
         assertThat(run(4, "logins --user job-5 --region east")).containsPattern("11 +live");
+        assertThat(run(4, "logins close --user job-5 --region west"))
+            .contains("no name can be closed");
         assertThat(port.isQuiet()).isTrue();
       } finally {
         lab.heal("east");

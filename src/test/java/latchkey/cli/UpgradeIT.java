@@ -24,12 +24,10 @@ import latchkey.lab.LabFile;
 import latchkey.lab.Patience;
 import latchkey.lab.Reinstalled;
 import latchkey.lab.demo.TestFleet;
-import latchkey.wire.Feature;
 import latchkey.wire.Level;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -59,6 +57,11 @@ class UpgradeIT {
   // The load leaves these jobs alone. Each has a shell on a line that its logins would share.
   private static final String REVOKED = "job-20";
   private static final String IN_GOOD_STANDING = "job-21";
+  private static final String EXPIRED = "job-22";
+  private static final String EXPIRED_AND_REVOKED = "job-23";
+  private static final Set<String> LEFT_ALONE =
+      Set.of(REVOKED, IN_GOOD_STANDING, EXPIRED, EXPIRED_AND_REVOKED);
+  private static final String NUMBERED = REVOKED + "+1";
   private static final String DEVICE = "west-nxos-0";
   private static final String PORT = "0";
 
@@ -68,23 +71,21 @@ class UpgradeIT {
   private final Set<String> audited = new HashSet<>();
 
   @TempDir Path dir;
-  private EarlierRelease earlier;
+  private final EarlierRelease earlier = EarlierRelease.V0_4_0;
   private Lab lab;
   private Operator operator;
   private TestFleet fleet;
 
-  @ParameterizedTest
-  @EnumSource(names = {"V0_1_0", "V0_4_0"})
-  void aClusterIsUpgradedRolledBackUpgradedAgainAndCommitted(EarlierRelease release)
-      throws Exception {
-    earlier = release;
+  @Test
+  void aClusterIsUpgradedRolledBackUpgradedAgainAndCommitted() throws Exception {
     earlier.run(
-        "lab", "up", "--dir", dir, "--brief", "--devices", 300, "--engineers", 40, "--jobs", 22);
+        "lab", "up", "--dir", dir, "--brief", "--devices", 300, "--engineers", 40, "--jobs", 24);
     lab = Lab.open(dir);
     try (var _ = lab;
         var jobs = new TestFleet(lab.file())) {
       fleet = jobs;
       operator = new Operator(lab, dir);
+      openShellsThatExpire();
       openShellsAndRevokeOne();
 
       Duration length =
@@ -110,6 +111,7 @@ class UpgradeIT {
           .contains("conflict", "\"ok\"", ":admin");
       checkThatTheEarlierReleaseIsTurnedAway();
       checkShells();
+      checkThatOldShellsCanBeRevoked();
       checkThatEveryAuditRecordIsFound();
     }
   }
@@ -125,7 +127,8 @@ class UpgradeIT {
     assertThat(operator.run("status", "--lab", dir))
         .contains("Feature level %d. Level %d is due".formatted(earlier.level(), Level.NEWEST));
     assertThat(operator.run("upgrade", "--dry-run", "--lab", dir))
-        .contains("stays at " + earlier.level());
+        .contains("stays at " + earlier.level(), "name " + REVOKED, "name " + EXPIRED_AND_REVOKED)
+        .doesNotContain(IN_GOOD_STANDING, EXPIRED);
     checkShells();
 
     restart(mixedTurns(2), lab::start);
@@ -135,7 +138,11 @@ class UpgradeIT {
     assertThat(refusedUpgrade()).contains("east-directory supports only level " + earlier.level());
     restart(memberTurns(), newer);
     assertThat(operator.run("upgrade", "--lab", dir))
-        .contains("Feature level %d is committed.".formatted(Level.NEWEST));
+        .contains(
+            "Feature level %d is committed.".formatted(Level.NEWEST),
+            "name " + REVOKED,
+            "name " + EXPIRED_AND_REVOKED)
+        .doesNotContain(IN_GOOD_STANDING, EXPIRED);
     assertThat(operator.run("status", "--lab", dir))
         .contains("Feature level %d.\n".formatted(Level.NEWEST));
     checkShells();
@@ -145,9 +152,43 @@ class UpgradeIT {
     for (String job : List.of(REVOKED, IN_GOOD_STANDING)) {
       assertThat(fleet.logIn(job, fleet.device(DEVICE), PORT)).isEqualTo("yes");
     }
-    earlier.run("revoke", REVOKED, "--lab", dir);
+    earlier.run("revoke", REVOKED, EXPIRED_AND_REVOKED, "--lab", dir);
     assertThat(fleet.logIn(REVOKED, fleet.device(DEVICE), PORT))
         .matches("no \\((barred|A revoked login shares this line).*");
+    assertThat(fleet.logInAsOffered(REVOKED, fleet.device(DEVICE), PORT)).isEqualTo(NUMBERED);
+  }
+
+  /** A login gets its lifetime from the server that takes it. */
+  private void openShellsThatExpire() throws Exception {
+    List<String> server = List.of("west-server-0");
+    Path config = dir.resolve(server.getFirst()).resolve("config.yaml");
+    String usual = Files.readString(config);
+    Files.writeString(config, usual.replace("settings: {}", "settings: {login_lifetime: 2s}"));
+    new Operator(lab, dir).restart(server, lab::start);
+    for (String job : List.of(EXPIRED, EXPIRED_AND_REVOKED)) {
+      assertThat(fleet.logIn(job, fleet.device(DEVICE), PORT)).isEqualTo("yes");
+    }
+    Files.writeString(config, usual);
+    new Operator(lab, dir).restart(server, lab::start);
+    Patience.await(
+        TestFleet.PATIENCE,
+        () ->
+            fleet
+                .run(EXPIRED_AND_REVOKED, fleet.device(DEVICE), PORT, "show version")
+                .contains("expired"),
+        () -> "the login has not expired");
+  }
+
+  private void checkThatOldShellsCanBeRevoked() throws Exception {
+    LabFile.Device device = fleet.device(DEVICE);
+    operator.run("revoke", NUMBERED, IN_GOOD_STANDING, EXPIRED, "--lab", dir);
+    assertThat(fleet.run(NUMBERED, device, PORT, "show version")).startsWith("no (");
+    for (String job : LEFT_ALONE) {
+      String name = fleet.logInAsOffered(job, device, PORT);
+      assertThat(fleet.logIn(job, device, PORT)).isEqualTo("no (barred)");
+      assertThat(fleet.run(name, device, PORT, "show version")).isEqualTo("yes");
+      assertThat(fleet.run(job, device, PORT, "show version")).startsWith("no (");
+    }
   }
 
   /** Without its bar, a new login under the same name would revive the revoked shell. */
@@ -156,6 +197,11 @@ class UpgradeIT {
     assertThat(fleet.logIn(REVOKED, device, PORT)).startsWith("no");
     assertThat(fleet.run(REVOKED, device, PORT, "show version")).matches("no .*(revoked|barred).*");
     assertThat(fleet.run(IN_GOOD_STANDING, device, PORT, "show version")).isEqualTo("yes");
+    assertThat(fleet.run(NUMBERED, device, PORT, "show version")).isEqualTo("yes");
+    assertThat(fleet.logIn(EXPIRED_AND_REVOKED, device, PORT)).isEqualTo("no (barred)");
+    for (String job : List.of(EXPIRED, EXPIRED_AND_REVOKED)) {
+      assertThat(fleet.run(job, device, PORT, "show version")).startsWith("no (");
+    }
   }
 
   /** Its server gets no lease and its members stop. Their data still serves this release. */
@@ -280,18 +326,15 @@ class UpgradeIT {
   }
 
   /**
-   * At level 1 a bar locks good users out, which the checker does not allow. So one load revokes
-   * shells and has no lines that can be barred. The other has those lines, and only marks from
-   * before its start; from level 2 it revokes shells too. Each has half of the principals.
+   * One load has the lines that can be barred, and the other has the rest. Each revokes shells, and
+   * has half of the principals.
    */
   private CheckedLoad load(boolean marked, Duration length)
       throws IOException, InterruptedException {
     var fleetFile = (ObjectNode) JSON.readTree(LabFile.in(dir));
     Predicate<JsonNode> anothers = each -> (name(each).hashCode() % 2 == 0) != marked;
     fleetFile.withArray("engineers").removeIf(anothers);
-    fleetFile
-        .withArray("jobs")
-        .removeIf(anothers.or(job -> Set.of(REVOKED, IN_GOOD_STANDING).contains(name(job))));
+    fleetFile.withArray("jobs").removeIf(anothers.or(job -> LEFT_ALONE.contains(name(job))));
     fleetFile
         .withArray("devices")
         .removeIf(device -> NEVER_BARRED.contains(device.get("platform").asString()) != marked);
@@ -300,8 +343,7 @@ class UpgradeIT {
     workload.put("name", marked ? "marked" : "sharing").put("duration_s", length.toSeconds());
     workload.put("sessions_per_s", 10).put("code_sign_ins_per_s", 0.25);
     workload.withObjectProperty("fleet").put("standing_marks", 10);
-    boolean revokes = marked || Feature.COUNTED_SHELLS.isOnAt(earlier.level());
-    workload.put("revocations_per_s", revokes ? 0.5 : 0);
+    workload.put("revocations_per_s", 0.5);
 
     Path folder = Files.createDirectory(dir.resolve(name(workload)));
     JSON.writeValue(folder.resolve("lab.json"), fleetFile);

@@ -30,7 +30,8 @@ class NameChangesTest {
   void found() {
     var key = new JobKey.Stored(ADMIN.keySerial(), new Bytes(new byte[32]));
     var admin = new Principal("admin", Principal.Kind.JOB, List.of(), true);
-    state.apply(new DirectoryCommand.Found(new Account(admin, Optional.empty(), List.of(key)), LEVEL - 1));
+    state.apply(
+        new DirectoryCommand.Found(new Account(admin, Optional.empty(), List.of(key)), LEVEL - 1));
   }
 
   @Test

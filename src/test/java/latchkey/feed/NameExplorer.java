@@ -314,7 +314,9 @@ final class NameExplorer {
     if (login.line.kind() != LineKind.OWN_PORT || login.box != shell.box) {
       return true;
     }
-    if (shell.redeemedAt < view.marks().horizon() || (shell.carried && !login.carried)) {
+    long horizon = view.marks().horizon();
+    boolean aDayHasPassed = shell.redeemedAt < horizon && horizon != Eras.firstIndexOf(Eras.of(horizon));
+    if (aDayHasPassed || (shell.carried && !login.carried)) {
       return false; // The login is the newer, or else it has expired.
     }
     if (!login.address.equals(shell.address) && shell.redeemedAt < login.redeemedAt) {

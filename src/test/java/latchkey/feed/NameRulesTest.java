@@ -104,7 +104,8 @@ class NameRulesTest {
     Login shared = logIn(signIn(), X);
     Login ownPort = logIn(signIn(), Y);
 
-    mirror.step(edit(put("a", Prefix.parse("203.0.113.2"), NXOS, "west"), put("b", FRESH, IOS, "west")));
+    mirror.step(
+        edit(put("a", Prefix.parse("203.0.113.2"), NXOS, "west"), put("b", FRESH, IOS, "west")));
     Login afterwards = logIn(signIn(), FRESH);
     assertThat(fates(shared, ownPort)).containsOnly(LIVE);
 
@@ -154,6 +155,16 @@ class NameRulesTest {
   }
 
   @Test
+  void aRecordThatTakesALostAddressWaitsForACloseOfItsOwn() {
+    mirror.step(new Delta.Lost(List.of(FRESH)));
+
+    mirror.step(edit(put("c", FRESH, NXOS, "west")));
+
+    assertThat(rules().isPlainRetired(ALICE, "c")).isTrue();
+    assertThat(rules().isPlainRetired(ALICE, "a")).isFalse();
+  }
+
+  @Test
   void aDirectoryFromBeforeTheLevelBringsNoNameBack() {
     mirror.step(revoke(signIn().subject()));
     var restored = new Mirror();
@@ -164,7 +175,9 @@ class NameRulesTest {
     assertThat(rules().isPlainRetired(ALICE, "a")).isTrue();
   }
 
-  /** A server keeps a yes until it is touched, and a process may start from an image at any time. */
+  /**
+   * A server keeps a yes until it is touched, and a process may start from an image at any time.
+   */
   @Test
   void everyDeathIsTouchedAndAnImageDecidesAlike() {
     for (int seed = 0; seed < 60; seed++) {
@@ -192,7 +205,9 @@ class NameRulesTest {
     } catch (Refused _) {
       return;
     }
-    assertThat(new Image(copy.after(delta, new Drafts()).view().withChain(mirror.view().chain())).allParts())
+    assertThat(
+            new Image(copy.after(delta, new Drafts()).view().withChain(mirror.view().chain()))
+                .allParts())
         .usingRecursiveComparison()
         .isEqualTo(new Image(mirror.view()).allParts());
     for (Login login : List.copyOf(logins)) {

@@ -36,7 +36,7 @@ class StoredBackupTest {
     assertThat(view.estate().accounts().values()).hasSize(7);
     assertThat(view.estate().devices().values().flatMap(it -> it.sealedSecrets().stream()))
         .hasSize(18)
-        .allMatch(sealed -> keyring.open(Keyring.Purpose.DEVICE_SECRET, sealed).isPresent());
+        .allMatch(box -> keyring.open(Keyring.Purpose.DEVICE_SECRET, box).isPresent());
     assertThat(view.estate().privilege("job-0", "west-nxos-0")).isEqualTo(15);
     assertThat(view.marks().lockOn(Subject.principal("job-1"))).isEqualTo(4);
     assertThat(view.marks().newestOnSignIns("job-2")).isEqualTo(5);

@@ -34,7 +34,7 @@ class LoginNameTest {
         assertThat(text.length()).isLessThanOrEqualTo(platform.longestUserName());
         assertThat(text)
             .matches(
-                List.of("linux", "aoscx").contains(label)
+                List.of("linux", "linux-radius", "aoscx").contains(label)
                     ? "[a-z_][a-z0-9_.-]*"
                     : "[a-z0-9][a-z0-9+._-]*");
         assertThat(abbreviations.read(text, estate)).isEqualTo(name);
