@@ -162,8 +162,7 @@ public final class NameRules {
    * have expired before the horizon passes the edit.
    */
   private boolean mayBeShared(@Nullable Tenure tenure, Minted token) {
-    return tenure != null
-        && (tenure.takenAt() > token.mintIndex() || isRecent(tenure.crossedAt()));
+    return tenure != null && (tenure.takenAt() > token.mintIndex() || isRecent(tenure.crossedAt()));
   }
 
   private boolean hasCrossed(String device) {
@@ -173,7 +172,8 @@ public final class NameRules {
   /** A new era moves the horizon too, though no time has passed. */
   private boolean isRecent(long edit) {
     Retirement era = retirements.era();
-    return edit > marks.horizon() || (edit != 0 && era.isOpen() && era.retiredAt() == marks.horizon());
+    return edit > marks.horizon()
+        || (edit != 0 && era.isOpen() && era.retiredAt() == marks.horizon());
   }
 
   private boolean isCurrent(LoginName name, Minted token) {

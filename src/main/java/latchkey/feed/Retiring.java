@@ -29,8 +29,7 @@ final class Retiring {
       case Delta.Raised(int level) ->
           old.begunAt() == 0 && Feature.LOGIN_NAMES.isOnAt(level) ? begun(before, false) : old;
       case Delta.Lost lost -> old.losing(lost.addresses(), index, after.estate());
-      case Delta.Staged _, Delta.Discarded _, Delta.HorizonMoved _, Delta.Grown _ ->
-          old;
+      case Delta.Staged _, Delta.Discarded _, Delta.HorizonMoved _, Delta.Grown _ -> old;
     };
   }
 
@@ -50,7 +49,8 @@ final class Retiring {
   /** Starts afresh, so that a mirror which kept its level through a restore agrees again. */
   private static Retirements begun(View before, boolean retiresTheEra) {
     long index = before.index() + 1;
-    Retirements fresh = Retirements.begun(index).losing(before.lost().addresses(), index, before.estate());
+    Retirements fresh =
+        Retirements.begun(index).losing(before.lost().addresses(), index, before.estate());
     return retiresTheEra ? fresh.retiringTheEra(index) : fresh;
   }
 }

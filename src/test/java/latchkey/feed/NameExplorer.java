@@ -315,7 +315,8 @@ final class NameExplorer {
       return true;
     }
     long horizon = view.marks().horizon();
-    boolean aDayHasPassed = shell.redeemedAt < horizon && horizon != Eras.firstIndexOf(Eras.of(horizon));
+    boolean aDayHasPassed =
+        shell.redeemedAt < horizon && horizon != Eras.firstIndexOf(Eras.of(horizon));
     if (aDayHasPassed || (shell.carried && !login.carried)) {
       return false; // The login is the newer, or else it has expired.
     }
