@@ -64,6 +64,10 @@ public final class Authorizer {
     return permits.sum();
   }
 
+  LineCache cache() {
+    return cache;
+  }
+
   public Pauses pauses() {
     return pauses;
   }

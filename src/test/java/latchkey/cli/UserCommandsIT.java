@@ -95,12 +95,29 @@ class UserCommandsIT {
   }
 
   @Test
-  void sshStartsAgainIfItsNameIsBarredBeforeThePrompt() throws Exception {
-    try (var fleet = new TestFleet(lab.file())) {
-      assertThat(fleet.logIn("job-16", fleet.device("west-eos-0"), "ssh")).isEqualTo("yes");
-    }
+  void sshStartsAgainIfItsNameIsRetiredBeforeThePrompt() throws Exception {
+    Result result = sshAfter("revoke", "job-16", 0);
 
-    assertThat(sshAfter("revoke", "job-16", 0).out()).matches("job-16\\+1 \\w+\n");
+    assertThat(result.err()).contains("Connecting again");
+    assertThat(result.out()).matches("job-16\\+\\w{8} \\w+\n");
+    String[] typed = result.out().strip().split(" ", 2);
+    assertThat(logInToTheSwitch(typed[0], typed[1])).isEqualTo("yes");
+  }
+
+  /** As in the Ansible example. */
+  @Test
+  void theNameFromOneRunWithAKeyFitsTheTokenFromTheNext() throws Exception {
+    String user = run(0, "token west-eos-0 --json --lab LAB").json().get("user").asString();
+    Result next = run(0, "token west-eos-0 --lab LAB");
+
+    assertThat(next.err()).isEqualTo("Log in as " + user + ".\n");
+    assertThat(logInToTheSwitch(user, next.out().strip())).isEqualTo("yes");
+  }
+
+  private static String logInToTheSwitch(String user, String token) throws Exception {
+    try (var fleet = new TestFleet(lab.file())) {
+      return fleet.logIn(user, fleet.device("west-eos-0"), "ssh", token);
+    }
   }
 
   @Test
@@ -141,7 +158,7 @@ class UserCommandsIT {
   @Test
   void aJobsLogoutRevokesOnlyIfItIsToldTo() throws Exception {
     run(0, "login job-7 --lab LAB");
-    assertThat(run(0, "logout").err()).contains("no line is barred");
+    assertThat(run(0, "logout").err()).contains("may still work");
     run(0, "login job-7 --lab LAB");
     assertThat(run(0, "logout --revoke").err()).contains("keeps its login name out of use");
   }

@@ -18,6 +18,14 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import latchkey.model.Digest;
+import latchkey.model.Line;
+import latchkey.model.LineKind;
+import latchkey.store.LineSummary;
 import latchkey.model.Mark;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Holder;
@@ -58,6 +66,24 @@ class KeptLinesTest {
     world.homeOf(SWITCH).forEach(Node::kill);
 
     assertThat(idle.run(SHOW)).isEqualTo(PERMITTED);
+  }
+
+  @Test
+  void anIdleLineMakesRoomForANewOneAndABusyOneStays() {
+    LineCache cache = west.server().broker().authorizer().cache();
+    var yes = new LineSummary(Optional.empty(), Long.MAX_VALUE, 100_000);
+    var clock = west.server().process();
+    IntFunction<Line> line =
+        n -> new Line(SWITCH.name(), BACKUP, Digest.of("host-" + n).toString(), "", LineKind.SHARED, 0, "");
+    IntStream.range(0, LineCache.MAX_LINES).forEach(n -> cache.put(line.apply(n), yes, clock.monotonicMs()));
+    world.runFor(ofSeconds(1));
+    IntPredicate isKept = n -> cache.get(line.apply(n), clock.monotonicMs()) != null;
+    assertThat(IntStream.range(0, 1000).allMatch(isKept)).isTrue();
+
+    IntStream.range(-1000, 0).forEach(n -> cache.put(line.apply(n), yes, clock.monotonicMs()));
+
+    assertThat(IntStream.range(-1000, 1000).allMatch(isKept)).isTrue();
+    assertThat(IntStream.range(-1000, LineCache.MAX_LINES).filter(isKept).count()).isEqualTo(LineCache.MAX_LINES);
   }
 
   @Test
