@@ -46,7 +46,8 @@ class SshIT {
         Files.writeString(
             labDir.resolve("switch.csv"),
             "name,address,platform,region,secret,require_message_authenticator\n"
-                + "switch,%s,linux-radius,west,%s,false\n".formatted(DEVICE_ADDRESS, DEVICE_SECRET));
+                + "switch,%s,linux-radius,west,%s,false\n"
+                    .formatted(DEVICE_ADDRESS, DEVICE_SECRET));
     assertThat(Launcher.run(labDir, "apply", "--lab", labDir, inventory).output())
         .contains("Saved");
     // This retires the job's plain name, which is the only one that the sshd has an account for.

@@ -25,13 +25,13 @@ import java.util.stream.IntStream;
 import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
-import latchkey.store.LineSummary;
 import latchkey.model.Mark;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Holder;
 import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.store.LineSummary;
 import org.junit.jupiter.api.Test;
 
 /** A server keeps its shard's yes for a line, and never past anything that could change it. */
@@ -74,8 +74,17 @@ class KeptLinesTest {
     var yes = new LineSummary(Optional.empty(), Long.MAX_VALUE, 100_000);
     var clock = west.server().process();
     IntFunction<Line> line =
-        n -> new Line(SWITCH.name(), BACKUP, Digest.of("host-" + n).toString(), "", LineKind.SHARED, 0, "");
-    IntStream.range(0, LineCache.MAX_LINES).forEach(n -> cache.put(line.apply(n), yes, clock.monotonicMs()));
+        n ->
+            new Line(
+                SWITCH.name(),
+                BACKUP,
+                Digest.of("host-" + n).toString(),
+                "",
+                LineKind.SHARED,
+                0,
+                "");
+    IntStream.range(0, LineCache.MAX_LINES)
+        .forEach(n -> cache.put(line.apply(n), yes, clock.monotonicMs()));
     world.runFor(ofSeconds(1));
     IntPredicate isKept = n -> cache.get(line.apply(n), clock.monotonicMs()) != null;
     assertThat(IntStream.range(0, 1000).allMatch(isKept)).isTrue();
@@ -83,7 +92,8 @@ class KeptLinesTest {
     IntStream.range(-1000, 0).forEach(n -> cache.put(line.apply(n), yes, clock.monotonicMs()));
 
     assertThat(IntStream.range(-1000, 1000).allMatch(isKept)).isTrue();
-    assertThat(IntStream.range(-1000, LineCache.MAX_LINES).filter(isKept).count()).isEqualTo(LineCache.MAX_LINES);
+    assertThat(IntStream.range(-1000, LineCache.MAX_LINES).filter(isKept).count())
+        .isEqualTo(LineCache.MAX_LINES);
   }
 
   @Test

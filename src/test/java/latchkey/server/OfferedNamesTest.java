@@ -13,15 +13,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Map;
-import latchkey.model.Settings;
-import latchkey.simulation.Tally;
-import latchkey.simulation.machine.Scheduler;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Platform;
 import latchkey.model.Platforms;
 import latchkey.model.Prefix;
+import latchkey.model.Settings;
 import latchkey.server.Mints.MintedToken;
+import latchkey.simulation.Tally;
+import latchkey.simulation.machine.Scheduler;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Outcome;
@@ -46,7 +46,8 @@ class OfferedNamesTest {
 
     MintedToken minted = mint(SWITCH);
     assertThat(minted.standingUser()).startsWith(BACKUP + "+").isNotEqualTo(minted.user());
-    assertThat(west().open(connectAs(minted.standingUser(), SWITCH)).run("show")).isEqualTo(PERMITTED);
+    assertThat(west().open(connectAs(minted.standingUser(), SWITCH)).run("show"))
+        .isEqualTo(PERMITTED);
     assertThat(mint(ROUTER).standingUser()).isEqualTo(BACKUP);
   }
 
@@ -96,7 +97,8 @@ class OfferedNamesTest {
     Shell shell = west().logIn(BACKUP, SWITCH);
     assertThat(shell.name()).startsWith(BACKUP + "+");
 
-    assertThat(onRejoiningAfter(ofMillis(backAfterMs), shell.runAt(behind(), "show"))).isEqualTo(PERMITTED);
+    assertThat(onRejoiningAfter(ofMillis(backAfterMs), shell.runAt(behind(), "show")))
+        .isEqualTo(PERMITTED);
   }
 
   private Outcome onRejoiningAfter(Duration wait, Attempt<?> request) {
@@ -116,7 +118,11 @@ class OfferedNamesTest {
 
   private MintedToken mint(Device device) {
     var minted =
-        west().server().broker().mints().mint(west().signIn(BACKUP).credential(), device.name(), "test");
+        west()
+            .server()
+            .broker()
+            .mints()
+            .mint(west().signIn(BACKUP).credential(), device.name(), "test");
     world.runUntil(minted::isDone);
     return minted.join();
   }
