@@ -226,12 +226,8 @@ public final class Broker {
     if (needed.isOnAt(level) || name.isPlain()) {
       return request.apply(level);
     }
-    long waitMs =
-        switch (core.lease.standing()) {
-          case CURRENT -> UPGRADE_NEWS_MS;
-          case UNSURE -> name.isTagged() ? Core.HOLD_MS : 0;
-          case CUT, STALE -> 0;
-        };
+    boolean isCurrent = core.lease.standing() == Standing.CURRENT;
+    long waitMs = name.isTagged() ? Core.HOLD_MS : isCurrent ? UPGRADE_NEWS_MS : 0;
     CompletableFuture<T> result =
         core.loop
             .call(() -> core.progress.await(() -> needed.isOnAt(core.mirror.level()), waitMs))
