@@ -74,9 +74,6 @@ record Enforcement(
 
   private static final long POLL_NS = MILLISECONDS.toNanos(100);
 
-  static final String NAMES_NOTE =
-      "A revocation retires the plain login name. An admin brings it back with: latchkey logins close";
-
   private static final String SIGN_IN_NOTE =
       "A revocation ends only what exists now. Unless it is locked, a job's key still signs in, and so"
           + " do an engineer's password and code. To stop that: latchkey lock ";

@@ -71,8 +71,9 @@ final class LogoutCommand implements Callable<Integer> {
         Files.move(SavedSignIn.file(), SavedSignIn.loggedOutFile(), ATOMIC_MOVE);
       }
       output.report(reply, "Signed out.");
-      if (reply.index() != null && !output.isJson()) {
-        output.warn(revoke ? Enforcement.NAMES_NOTE : EXPIRY_NOTE);
+      String note = revoke ? reply.detail() : EXPIRY_NOTE;
+      if (reply.index() != null && note != null && !output.isJson()) {
+        output.warn(note);
       }
     } else {
       output.report(reply, "Not signed out: " + reply.detail());

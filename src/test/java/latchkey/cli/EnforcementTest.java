@@ -12,7 +12,8 @@ class EnforcementTest {
   @Test
   void aRevocationSaysThatTheKeyStillSignsIn() {
     assertThat(report(MarkSpec.of("revoke", SubjectKind.PRINCIPAL, "backup", null)))
-        .contains("a job's key still signs in", "latchkey lock backup\n");
+        .contains("a job's key still signs in")
+        .endsWith("latchkey lock backup");
   }
 
   @Test

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Settings;
@@ -29,6 +30,7 @@ import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Tampering;
 import latchkey.simulation.world.World;
 import latchkey.testing.KnownIssue;
+import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 
@@ -133,7 +135,7 @@ class UpgradesTest {
     var west = world.region(WEST);
     var alice = west.signIn(ALICE);
     var former = west.logIn(alice, SWITCH);
-    assertThat(upgrade(world, ADMIN)).isEqualTo(SAVED);
+    assertThat(upgradeToCounting(world)).isEqualTo(SAVED);
     world.runFor(ofSeconds(2));
     assertThat(List.of(former.stop(), former.start())).containsOnly(Outcome.DONE);
     var good = west.logIn(alice, SWITCH);
@@ -152,7 +154,7 @@ class UpgradesTest {
     var alice = west.signIn(ALICE);
     var former = west.logIn(alice, SWITCH);
     assertThat(former.stop()).isEqualTo(Outcome.DONE);
-    assertThat(upgrade(world, ADMIN)).isEqualTo(SAVED);
+    assertThat(upgradeToCounting(world)).isEqualTo(SAVED);
     world.runFor(ofSeconds(2));
     assertThat(former.start()).isEqualTo(Outcome.DONE);
     var good = west.logIn(alice, SWITCH);
@@ -171,7 +173,7 @@ class UpgradesTest {
     var former = west.connect(alice, SWITCH);
     assertThat(List.of(former.redeem(), former.stop()))
         .containsExactly(Outcome.ACCEPTED, Outcome.DONE);
-    assertThat(upgrade(world, ADMIN)).isEqualTo(SAVED);
+    assertThat(upgradeToCounting(world)).isEqualTo(SAVED);
     world.runFor(ofSeconds(2));
     assertThat(former.start()).isEqualTo(Outcome.DONE);
     var good = west.logIn(alice, SWITCH);
@@ -190,7 +192,7 @@ class UpgradesTest {
     var second = first.another();
     second.open();
     assertThat(first.stop()).isEqualTo(Outcome.DONE);
-    assertThat(upgrade(world, ADMIN)).isEqualTo(SAVED);
+    assertThat(upgradeToCounting(world)).isEqualTo(SAVED);
     world.runFor(ofSeconds(2));
     assertThat(second.start()).isEqualTo(Outcome.DONE);
 
@@ -225,7 +227,7 @@ class UpgradesTest {
     assertThat(shell.redeem()).isEqualTo(Outcome.ACCEPTED);
     assertThat(shell.start()).isEqualTo(Outcome.DONE);
     world.runFor(ofSeconds(100)); // Level 1 keeps a note for 90 s.
-    assertThat(upgrade(world, ADMIN)).isEqualTo(SAVED);
+    assertThat(upgradeToCounting(world)).isEqualTo(SAVED);
     world.runFor(ofSeconds(2));
 
     assertThat(List.of(shell.start(), shell.stop())).containsOnly(Outcome.DONE);
@@ -277,7 +279,7 @@ class UpgradesTest {
   void aServerThatRestartsAtTheFirstLevelPassesOnADevicesRestart(long seed) {
     World world = atTheFirstLevel(seed);
     Server late = world.server(WEST, 1).server();
-    upgradeAndRestoreOldSnapshots(world, late);
+    upgradeAndRestoreOldSnapshots(world, late, () -> upgradeToCounting(world));
     var west = world.server(WEST, 0);
     var shell = west.logIn(BACKUP, SWITCH);
     world.runFor(ofSeconds(2));
@@ -296,7 +298,7 @@ class UpgradesTest {
   void andItsCopyOfAStopEndsNoOtherShell(long seed) {
     World world = atTheFirstLevel(seed);
     Server late = world.server(WEST, 1).server();
-    upgradeAndRestoreOldSnapshots(world, late);
+    upgradeAndRestoreOldSnapshots(world, late, () -> upgrade(world, ADMIN));
     var west = world.server(WEST, 0);
     var former = west.logIn(BACKUP, SWITCH);
     assertThat(former.stop()).isEqualTo(Outcome.DONE);
@@ -312,10 +314,11 @@ class UpgradesTest {
   }
 
   /** Leaves the server down. */
-  private static void upgradeAndRestoreOldSnapshots(World world, Server server) {
+  private static void upgradeAndRestoreOldSnapshots(
+      World world, Server server, Supplier<Outcome> upgrade) {
     world.runFor(world.settings().snapshotInterval().multipliedBy(2));
     Map<String, byte[]> older = Map.copyOf(server.snapshots().files);
-    assertThat(upgrade(world, ADMIN)).isEqualTo(SAVED);
+    assertThat(upgrade.get()).isEqualTo(SAVED);
     world.runFor(ofSeconds(2));
     server.kill();
     Tampering.REPLAY.apply(server.snapshots().files, older, world.scheduler());
@@ -339,6 +342,11 @@ class UpgradesTest {
 
   private static Outcome upgrade(World world, SignIn by) {
     return world.servers(WEST).getFirst().upgradeIfAllAnswer(by).await();
+  }
+
+  /** To the last level that counts shells. */
+  private static Outcome upgradeToCounting(World world) {
+    return world.servers(WEST).getFirst().upgradeTo(Feature.LOGIN_NAMES.level() - 1).await();
   }
 
   private static List<Integer> levels(World world) {

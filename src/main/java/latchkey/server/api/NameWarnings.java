@@ -16,9 +16,9 @@ import latchkey.model.PlatformProfile;
 import latchkey.model.Policy;
 import latchkey.model.Principal;
 
-/** Finds the principals who could not get past a bar, because a numbered name would be too long. */
+/** Finds the principals whose tagged names would be abbreviated, and so hard to recognize. */
 final class NameWarnings {
-  private static final int ROOM = new LoginName("", 999).text().length();
+  private static final int ROOM = LoginName.standing("", 1).text().length();
 
   private NameWarnings() {}
 
@@ -53,7 +53,7 @@ final class NameWarnings {
               .sorted()
               .toList();
       String subject =
-          "Principals whose names leave no room for a number on %s, which takes %d characters"
+          "Principals whose names leave no room for a tag on %s, which takes %d characters"
               .formatted(platform.label(), platform.longestUserName());
       SecretWarnings.warning(subject, names).forEach(warnings::add);
     }

@@ -211,10 +211,15 @@ public final class Server extends Node {
 
   /** Commits the newest feature level, without first asking whether every process is up. */
   public Attempt<Saved> upgrade() {
+    return ask(broker -> broker.upgrades().raise(Population.adminSignIn()), _ -> Outcome.SAVED);
+  }
+
+  /** The same for a level that counts shells, as an earlier release would. */
+  public Attempt<Saved> upgradeTo(int level) {
     return ask(
         _ ->
             new DirectoryClient(around().sendingAt(Level.NEWEST))
-                .raise(Population.adminSignIn(), Level.NEWEST),
+                .raise(Population.adminSignIn(), level),
         _ -> Outcome.SAVED);
   }
 

@@ -1,0 +1,100 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.BARRED;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.REVOKED;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Population.ALICE;
+import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.SWITCH;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Mark;
+import latchkey.model.Settings;
+import latchkey.model.Subject;
+import latchkey.simulation.machine.Scheduler;
+import latchkey.simulation.world.Change;
+import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+import latchkey.wire.Feature;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A change that comes at any moment of the upgrade, in which shards are asked for their bars. */
+class UpgradeToNamesTest {
+  static IntStream delaysMs() {
+    return IntStream.rangeClosed(-12, 4).map(step -> 40 * step);
+  }
+
+  @ParameterizedTest
+  @MethodSource("delaysMs")
+  void aRevokedTokenRetiresItsPrincipalsNameAndNoOther(int delayMs) {
+    World world = counting();
+    var west = world.region(WEST);
+    Shell good = west.logIn(ALICE, SWITCH);
+    Shell revoked = west.logIn(BACKUP, SWITCH);
+    Subject token = Subject.ofId(revoked.mint().attempt().value().id());
+
+    race(world, world.history().marks(List.of(Mark.revoke(token))), delayMs);
+
+    assertThat(west.connectAs(BACKUP, west.signIn(BACKUP), SWITCH).redeem()).isEqualTo(BARRED);
+    assertThat(revoked.run("show version")).isIn(REVOKED, BARRED);
+    assertThat(good.run("show version")).isEqualTo(PERMITTED);
+    assertThat(west.server().view().names().isPlainRetired(ALICE, SWITCH.name())).isFalse();
+  }
+
+  /** Below the new level a rename revokes its device's shells, and no mark says whose they are. */
+  @ParameterizedTest
+  @MethodSource("delaysMs")
+  void aRenameBeforeTheCommitLeavesItsShellsNameRetired(int delayMs) {
+    World world = counting();
+    var west = world.region(WEST);
+    west.logIn(BACKUP, SWITCH);
+    Device renamed = Population.device("renamed", SWITCH.prefix(), EAST, SWITCH.platform());
+    Change rename =
+        world
+            .history()
+            .edits(List.of(new Edit.RemoveDevice(SWITCH.name()), new Edit.PutDevice(renamed)));
+
+    race(world, rename, delayMs);
+
+    var view = west.server().view();
+    assertThat(view.names().isPlainRetired(BACKUP, renamed.name()))
+        .isEqualTo(rename.index() < view.retirements().begunAt());
+    assertThat(view.retirements().era().isOpen()).isFalse();
+  }
+
+  /** The change is sent so long after the upgrade, or before it. */
+  private static void race(World world, Change change, int delayMs) {
+    var sender = world.region(EAST).server();
+    if (delayMs < 0) {
+      change.sendTo(sender);
+      world.runFor(ofMillis(-delayMs));
+    }
+    var upgrade = world.region(WEST).server().upgrade();
+    if (delayMs >= 0) {
+      world.runFor(ofMillis(delayMs));
+      change.sendTo(sender);
+    }
+    assertThat(List.of(upgrade.await(), change.attempts.getFirst().await())).containsOnly(SAVED);
+    world.runFor(ofSeconds(2));
+  }
+
+  private static World counting() {
+    var world = new World(new Scheduler(1), Settings.parse(Map.of()), new Tally());
+    world.foundAt(Feature.LOGIN_NAMES.level() - 1);
+    world.boot();
+    world.runFor(ofSeconds(10));
+    return world;
+  }
+}
