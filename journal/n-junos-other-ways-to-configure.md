@@ -26,3 +26,8 @@ A user who may see the configuration is still held only by the template's class 
 | A pattern for changes alone | Juniper's manual says that these patterns match paths, and cannot name `set` or `edit` |
 | The names of NETCONF's operations in `deny-commands` | We found nothing in the manuals that says Junos matches them, and have no device. Most such roles are sent `.*` there already |
 | Another template user | No device has it, so the login would fail |
+
+## Refusing the role
+
+No pattern can hold that user, so from 0.5.0 `apply` refuses the role as soon as it can reach a Junos device. Two roles can add up to the same, and stored ones remain, so at a login such a user is also sent no permit of NETCONF.
+That fails a backup loudly, where hiding the configuration emptied it in silence. `JunosPatternsTest.aUserWhoMayOnlySeeItGetsNoNetconf` replaces the script that wanted such a role taken.

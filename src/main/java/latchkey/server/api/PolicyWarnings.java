@@ -15,6 +15,7 @@ import latchkey.model.LineKind;
 import latchkey.model.Names;
 import latchkey.model.Platform;
 import latchkey.model.PlatformProfile;
+import latchkey.model.Refused;
 import latchkey.model.Rights;
 import latchkey.model.Role;
 import latchkey.server.device.junos.JunosPatterns;
@@ -72,6 +73,38 @@ final class PolicyWarnings {
             "Grants that match no principal or no device", idle.map(Grant::name).toList())
         .forEach(warnings::add);
     return warnings;
+  }
+
+  /** Refuses a role that Junos cannot be sent, unless it could reach Junos as it is before. */
+  static void checkNetconf(Estate before, Estate after) {
+    List<Platform> platforms = junosPlatformsOf(after);
+    List<Role> roles =
+        after.policy().roles().values().stream()
+            .filter(role -> !platforms.isEmpty() && JunosPatterns.wouldGainByNetconf(role))
+            .toList();
+    if (roles.isEmpty()) {
+      return;
+    }
+    var was = new PolicyWarnings(before);
+    var is = new PolicyWarnings(after);
+    for (Role role : roles) {
+      boolean isOld =
+          role.equals(before.policy().roles().get(role.name()))
+              && junosPlatformsOf(before).stream().anyMatch(it -> was.mayReach(role, it));
+      if (!isOld && platforms.stream().anyMatch(it -> is.mayReach(role, it))) {
+        throw Refused.invalid(
+            "On Junos, role %s could change the whole configuration by NETCONF, since it may see it and Junos protects only what it hides. Take away NETCONF or 'show configuration'. Or permit the statements that it may see, such as '(set|delete) .*', and give its template user a class without 'configure'."
+                .formatted(role.name()));
+      }
+    }
+  }
+
+  private static List<Platform> junosPlatformsOf(Estate estate) {
+    return estate.platforms().all().stream()
+        .filter(PlatformProfile::junosPatterns)
+        .map(PlatformProfile::platform)
+        .filter(it -> estate.devicesOn(it) > 0)
+        .toList();
   }
 
   private static List<String> about(List<Role> roles, PlatformProfile profile) {

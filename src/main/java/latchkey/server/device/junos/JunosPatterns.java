@@ -45,6 +45,11 @@ public record JunosPatterns(
     return Translation.of(roles);
   }
 
+  /** Whether the role may use NETCONF and see the configuration, though it may change nothing. */
+  public static boolean wouldGainByNetconf(Role role) {
+    return Translation.wouldGainByAProtocol(role);
+  }
+
   /** Whether the patterns let a command run. The template user's class may still refuse it. */
   public boolean lets(String command) {
     String text = Names.fold(command).strip().replaceAll(" +", " ");

@@ -55,7 +55,7 @@ final class Translation {
       Collections.synchronizedMap(new WeakHashMap<>());
 
   // With at most 15 values in all, an Access-Accept stays under 4,096 bytes.
-  private final Attributes allow = new Attributes("^", FILTERS, 6);
+  private final Attributes allow = newAllows();
   private final Attributes deny = new Attributes("(^|\\| *)", " *(\\||$)", 4);
   private final Attributes denyOutsideHoles = new Attributes("^", "", 2);
   private final Attributes allowConfiguration = new Attributes("^", "$", 1);
@@ -92,6 +92,7 @@ final class Translation {
   static JunosPatterns of(List<Role> roles) {
     Translation first = of(roles.getFirst());
     Attributes allow = first.allow.copy();
+    var sent = new ArrayList<>(first.allowed);
     boolean byProtocol = first.protocolRules().findAny().isPresent();
     boolean shows = first.showsTheConfiguration;
     long work = 0;
@@ -104,10 +105,40 @@ final class Translation {
       other.allowed.stream()
           .filter(it -> !Statements.mayStartConfiguring(it.branch()))
           .filter(it -> !changes || !Statements.mayStartAProtocol(it.branch()))
-          .forEach(it -> allow(allow, it.branch().term()));
+          .forEach(sent::add);
     }
+    sent.stream().skip(first.allowed.size()).forEach(it -> allow(allow, it.branch().term()));
     JunosPatterns patterns = first.patterns.allowing(allow.values());
-    return byProtocol && !shows && !first.configures ? first.hidingAll(patterns) : patterns;
+    if (!byProtocol || first.configures) {
+      return patterns;
+    }
+    return shows ? first.withoutProtocols(sent) : first.hidingAll(patterns);
+  }
+
+  static boolean wouldGainByAProtocol(Role role) {
+    Translation it = of(role);
+    return it.protocolRules().findAny().isPresent() && it.showsTheConfiguration && !it.configures;
+  }
+
+  /**
+   * For a user who may only see the configuration. No pattern keeps a protocol from changing it.
+   */
+  private JunosPatterns withoutProtocols(List<Numbered> permits) {
+    var rest = newAllows();
+    var lost = new TreeSet<>(unsent);
+    for (int i = 0; i < permits.size(); i++) {
+      Branch branch = permits.get(i).branch();
+      if ((Statements.mayStartAProtocol(branch) || !allow(rest, branch.term()))
+          && i < allowed.size()) {
+        lost.add(permits.get(i).rule());
+      }
+    }
+    return new JunosPatterns(
+        rest.values(), patterns.denyCommands(), List.of(), List.of(), List.copyOf(lost));
+  }
+
+  private static Attributes newAllows() {
+    return new Attributes("^", FILTERS, 6);
   }
 
   /** For a user who may neither see nor change the configuration, but has a protocol that can. */

@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import latchkey.model.Rights;
 import latchkey.model.Role;
 import latchkey.model.Shipped;
-import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class JunosPatternsTest {
@@ -267,11 +266,18 @@ class JunosPatternsTest {
   }
 
   /** The only pattern that forbids a change hides the statement too. */
-  @KnownIssue
-  void aUserWhoMayOnlySeeItCannotChangeItByNetconf() {
-    JunosPatterns junos = patterns("+netconf", "+show .*");
-
-    assertThat(Attributes.anyMatches(junos.denyConfiguration(), "system login user eve")).isTrue();
+  @Test
+  void aUserWhoMayOnlySeeItGetsNoNetconf() {
+    for (JunosPatterns junos :
+        List.of(
+            patterns("+netconf", "+show .*"),
+            patterns("+netconf|show .*"),
+            patterns("+netconf", "-(configure|edit|set|delete)( .*)?", "+.*"),
+            JunosPatterns.of(List.of(role("+netconf"), role("+show .*"))),
+            JunosPatterns.of(List.of(role("+show .*"), role("+netconf"))))) {
+      assertThat(junos.lets("netconf")).isFalse();
+      assertThat(junos.lets("show configuration")).isTrue();
+    }
   }
 
   @Test
