@@ -13,7 +13,7 @@ roles:
       - &junos-terminal
         permit: set cli (screen-length|screen-width|complete-on-space) .*
       - &no-paging
-        permit: screen-length 0 temporary|environment no more|environment more false|no page
+        permit: screen-length 0 temporary|environment no more|environment more false|environment console width [0-9]+|no page
       # Linux asks about each program of a pipeline. These take a pattern or a count, and no file.
       - permit: 'grep( -[iv]+)* [^ -][^ ]*|(head|tail)( -n)?( -?[0-9]+)?|wc( -l)?'
   # Reads configurations too. At privilege 15 it could write them over NETCONF on IOS-XE.
@@ -25,6 +25,7 @@ roles:
       - *junos-terminal
       - *no-paging
       - permit: admin (display-config|show configuration)( .*)?
+      - permit: more system:running-config|file type bootlog\.txt
   # Does anything but restart or wipe a device.
   - name: maintainer
     privilege: 15

@@ -88,9 +88,10 @@ public final class Secret {
       return null;
     }
     byte[] padded = xorPassword(hidden, request.authenticator(), false);
-    int length = padded.length;
-    while (length > 0 && padded[length - 1] == 0) {
-      length--;
+    // Some clients end it with one zero, and leave old bytes after that.
+    int length = 0;
+    while (length < padded.length && padded[length] != 0) {
+      length++;
     }
     return new String(padded, 0, length, UTF_8);
   }

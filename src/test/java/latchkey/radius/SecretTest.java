@@ -53,6 +53,12 @@ class SecretTest {
         .isFalse();
   }
 
+  @Test
+  void aPasswordEndsAtItsFirstZero() {
+    assertThat(secret.password(secret.accessRequest(1, new byte[16], "typed\0old", List.of())))
+        .isEqualTo("typed");
+  }
+
   private static Packet read(String hex) throws MalformedPacketException {
     return Packet.read(ByteBuffer.wrap(HexFormat.of().parseHex(hex)));
   }

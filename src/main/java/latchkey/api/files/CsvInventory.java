@@ -44,7 +44,7 @@ final class CsvInventory {
     }
     estate.error(
         new Origin(file, 1),
-        "No header row names both a 'name' and an 'address' column, between commas, semicolons or tabs, in UTF-8.");
+        "No header row names both a 'name' and an 'address' column, between commas, semicolons or tabs, in UTF-8. NetBox writes its header in its user's language, so set that to English before you export.");
   }
 
   /** False if this separator shows no header. */

@@ -1,5 +1,7 @@
 package latchkey.server.device;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -61,7 +63,10 @@ record Activity(
         && record.flags() == AccountingRequest.START
         && wording.startsAShell(command)) {
       kind = Kind.START;
-    } else if (shell && record.flags() == AccountingRequest.STOP && wording.stopsAShell(command)) {
+    } else if (shell
+        && record.flags() == AccountingRequest.STOP
+        && wording.stopsAShell(command)
+        && !isOfAnEvent(arguments)) {
       kind = Kind.STOP;
     } else {
       kind = command.isEmpty() ? Kind.OTHER : Kind.COMMAND;
@@ -101,7 +106,7 @@ record Activity(
             ? Kind.START
             : status == Attribute.STATUS_STOP ? Kind.STOP : Kind.OTHER;
     String session = record.text(Attribute.ACCT_SESSION_ID);
-    String task = RadiusSession.task(record.text(Attribute.CLASS), session);
+    String task = RadiusSession.task(ourClassIn(record), session);
     var details = new ArrayList<>(List.of("status_type=" + status, "session_id=" + session));
     var elapsed = record.integer(Attribute.ACCT_SESSION_TIME);
     elapsed.ifPresent(seconds -> details.add("session_time=" + seconds));
@@ -120,6 +125,21 @@ record Activity(
       fields.add("event_timestamp=" + times.madeS());
     }
     return new ShellRecord(task, fields, times, elapsedMs);
+  }
+
+  /** FortiOS reports each change of its configuration so, as a STOP, while the shell goes on. */
+  private static boolean isOfAnEvent(Arguments arguments) {
+    return arguments.first("task_id").isEmpty() && !arguments.first("event").isEmpty();
+  }
+
+  /** A proxy or the device may add others (RFC 2865 §5.44). */
+  private static String ourClassIn(Packet record) {
+    return record.attributes().stream()
+        .filter(it -> it.type() == Attribute.CLASS)
+        .map(it -> new String(it.value(), UTF_8))
+        .filter(RadiusSession::namesAToken)
+        .findFirst()
+        .orElse("");
   }
 
   /** RFC 8907 §8.3. The same event also reports that accounting was merely switched on. */

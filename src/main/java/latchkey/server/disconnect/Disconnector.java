@@ -241,13 +241,16 @@ public final class Disconnector implements AutoCloseable {
     return false;
   }
 
-  /** No server takes a removed device's stop records, so its acknowledgements stand for them. */
+  /**
+   * An acknowledgement stands for a stop record that will not come, or that no server would take.
+   */
   private void closeIfEnded(Layout.Shard shard, Ledger ledger, Due due, Exchange.Result result) {
     Line line = due.key().line();
     boolean removed = broker.view().estate().devices().get(line.device()) == null;
+    boolean noStopComes = removed || result.equals(Exchange.Result.SESSION_WAS_OVER);
     if (!result.isAcknowledged()
         || due.key().isCoarse()
-        || !(result.endedLine() || (removed && ledger.hasEndedAllBeside(due)))) {
+        || !(result.endedLine() || (noStopComes && ledger.hasEndedAllBeside(due)))) {
       return;
     }
     broker

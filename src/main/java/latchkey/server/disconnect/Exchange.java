@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -46,6 +47,14 @@ record Exchange(
    */
   record Result(String outcome, String details, boolean endedLine) {
     static final String NAK = "nak";
+
+    /** A NAK which does not say that the device lacks the shell, so it counts as silence does. */
+    static final String FAILED = "failed";
+
+    /** It had ended before, so no stop record follows. */
+    static final Result SESSION_WAS_OVER =
+        new Result("ok", "Error-Cause " + RESIDUE_REMOVED, false);
+
     static final Result ENDED_LINE = new Result("ok", "", true);
     static final Result ENDED_SESSION = new Result("ok", "", false);
     static final Result SILENCE = new Result("no_answer", "");
@@ -70,6 +79,12 @@ record Exchange(
 
   /** How far from our clock a reply may be dated (§6.3). */
   private static final long WINDOW_SECONDS = 300;
+
+  /** Error-Cause: Residual Session Context Removed (§3.5). */
+  private static final long RESIDUE_REMOVED = 201;
+
+  /** Error-Cause: a proxy's two failures, a session that cannot be removed, and no resources. */
+  private static final Set<Long> FAILURES = Set.of(502L, 505L, 504L, 506L);
 
   private record Signed(Secret secret, Packet request) {}
 
@@ -118,7 +133,13 @@ record Exchange(
     List<Attribute> named = identify(line, user, sessionId);
     named.add(Attribute.nasAddress(to.getAddress()));
     BooleanSupplier maySend = sessionId.isEmpty() ? mayEndTheLine : () -> true;
-    return send(named, maySend).orIfRefused(() -> send(identify(line, user, sessionId), maySend));
+    Supplier<Result> unnamed = () -> send(identify(line, user, sessionId), maySend);
+    Result first = send(named, maySend);
+    if (!first.outcome().equals(Result.FAILED)) {
+      return first.orIfRefused(unnamed);
+    }
+    Result second = unnamed.get();
+    return second.isAcknowledged() ? second : first;
   }
 
   /** During a rotation the device may hold either secret, so each copy goes out under both. */
@@ -206,9 +227,11 @@ record Exchange(
       case DISCONNECT_ACK ->
           requests.getFirst().request().first(Attribute.ACCT_SESSION_ID) == null
               ? Result.ENDED_LINE
-              : Result.ENDED_SESSION;
+              : cause.orElse(0) == RESIDUE_REMOVED ? Result.SESSION_WAS_OVER : Result.ENDED_SESSION;
       case DISCONNECT_NAK ->
-          new Result(Result.NAK, cause.isPresent() ? "Error-Cause " + cause.getAsLong() : "");
+          new Result(
+              FAILURES.contains(cause.orElse(0)) ? Result.FAILED : Result.NAK,
+              cause.isPresent() ? "Error-Cause " + cause.getAsLong() : "");
       default -> null;
     };
   }

@@ -55,6 +55,7 @@ public final class CountingAudit implements Audit {
                 "outcome",
                 "ok",
                 "nak",
+                "failed",
                 "no_answer",
                 "unreachable",
                 "unsupported"));

@@ -96,6 +96,42 @@ class ActivityTest {
         .isEqualTo(Activity.Kind.OTHER);
   }
 
+  @Test
+  void aChangeOnFortiosStopsNoShell() {
+    Platform fortios = Shipped.named("fortios").platform();
+
+    assertThat(
+            tacacs(
+                    fortios,
+                    AccountingRequest.STOP,
+                    "service=fortigate",
+                    "event=sys_acct",
+                    "reason=\"Edit\"")
+                .kind())
+        .isEqualTo(Activity.Kind.OTHER);
+    assertThat(
+            tacacs(
+                    fortios,
+                    AccountingRequest.STOP,
+                    "service=fortigate",
+                    "event=sys_acct",
+                    "task_id=7")
+                .kind())
+        .isEqualTo(Activity.Kind.STOP);
+  }
+
+  @Test
+  void ourClassIsFoundAmongOthers() {
+    var attributes =
+        List.of(
+            Attribute.text(Attribute.ACCT_SESSION_ID, "A1"),
+            Attribute.text(Attribute.CLASS, "site-7"),
+            Attribute.text(Attribute.CLASS, "token:1"));
+
+    assertThat(Activity.of(new Secret(new byte[16]).accountingRequest(1, attributes)).task())
+        .isEqualTo("token:1 A1");
+  }
+
   private static Activity tacacs(Platform platform, int flags, String... arguments) {
     var record = new AccountingRequest(flags, new Caller("alice", "", ""), Arguments.of(arguments));
     return Activity.of(record, Shipped.named(platform.label()).wording());

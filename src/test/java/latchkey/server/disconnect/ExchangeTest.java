@@ -67,6 +67,30 @@ class ExchangeTest {
   }
 
   @Test
+  void aBusyDeviceIsNotTakenToLackTheSessionNorAskedToEndItsWholeLine() throws Exception {
+    var result = start("7", 0, "2A", PATIENT, "held");
+    Attribute busy = Attribute.integer(Attribute.ERROR_CAUSE, 506);
+
+    device.answer(device.take(), Code.DISCONNECT_NAK, busy);
+    device.answer(device.take(), Code.DISCONNECT_NAK, busy);
+
+    assertThat(result)
+        .succeedsWithin(Duration.ofSeconds(30))
+        .isEqualTo(new Exchange.Result("failed", "Error-Cause 506"));
+    assertThat(device.isQuiet()).isTrue();
+  }
+
+  @Test
+  void anAcknowledgementMaySayThatTheSessionWasOver() throws Exception {
+    var result = start("7", 0, "2A", PATIENT, "held");
+
+    device.answer(
+        device.take(), Code.DISCONNECT_ACK, Attribute.integer(Attribute.ERROR_CAUSE, 201));
+
+    assertThat(result.join()).isEqualTo(Exchange.Result.SESSION_WAS_OVER);
+  }
+
+  @Test
   void eitherSecretOfARotationWillDo() throws Exception {
     var result = start("4294967295", PATIENT, "next", "held");
 
