@@ -33,6 +33,7 @@ final class CommandSecrets {
           "token",
           " spi ",
           "rmon",
+          "pin ",
           " aaa ",
           "communit",
           "trap-g",

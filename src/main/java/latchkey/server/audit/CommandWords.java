@@ -76,6 +76,12 @@ final class CommandWords {
       new Grammar(
           List.of(Grammar.Trait.CHAINS, Grammar.Trait.UNIX_PIPES), List.of(), List.of(), List.of());
 
+  /** Its value may hold further quotes, so it runs to the next pair. */
+  private static final Pattern QUOTED_PAIR = Pattern.compile("(?!cmd)[\\w-]{1,32}=\"");
+
+  private static final Pattern END_OF_A_QUOTED_PAIR =
+      Pattern.compile("\"(?= [\\w-]{1,32}[=*])| (?=cmd[=*])");
+
   private static final Pattern NAMED = Pattern.compile("[\\w-]{1,32}[=*]");
 
   private final String value;
@@ -108,8 +114,18 @@ final class CommandWords {
   /** TACACS+ arguments, joined by spaces. */
   static List<Command> ofArguments(String arguments, Grammar grammar) {
     var found = new CommandWords(arguments, grammar);
-    for (Matcher word = WORD.matcher(arguments); word.find(); ) {
-      found.addPair(word.start(), word.end());
+    Matcher word = WORD.matcher(arguments);
+    Matcher quote = QUOTED_PAIR.matcher(arguments);
+    for (int at = 0; word.find(at); ) {
+      at = word.end();
+      if (quote.usePattern(QUOTED_PAIR).region(word.start(), at).lookingAt()) {
+        int open = quote.end();
+        at =
+            quote.usePattern(END_OF_A_QUOTED_PAIR).region(open, arguments.length()).find()
+                ? quote.end()
+                : arguments.length();
+      }
+      found.addPair(word.start(), at);
     }
     return found.commands;
   }
@@ -139,6 +155,12 @@ final class CommandWords {
     }
     if (!value.startsWith(ARGUMENT, start)) {
       commands.add(new Command());
+    }
+    if (!value.startsWith("cmd", start)
+        && value.startsWith("\"", name.end())
+        && end - name.end() > 1) {
+      // FortiOS quotes the command as its record's reason.
+      commands.getLast().scripts.add(script(name.end(), end, grammar, false));
     }
     addWords(value.startsWith("cmd", start) ? name.end() : start, end);
   }

@@ -57,7 +57,7 @@ final class ConfigurationSecrets {
               + " readonly-community-v6 community-password snmp-community-string securityname"
               + " usm-community notify-community");
   private static final Set<String> SNMP_HOST_OPTIONS =
-      setOf("traps informs auth noauth priv clear encrypted 0 7");
+      setOf("trap traps inform informs poll auth noauth priv clear encrypted 0 7");
   private static final Set<String> SNMP_HOST_OPTIONS_WITH_VALUE =
       setOf("version vrf use-vrf filter-vrf source-interface udp-port");
 
@@ -76,6 +76,14 @@ final class ConfigurationSecrets {
 
   private static final Pattern SHORT_BEFORE_A_SECRET = Pattern.compile("(?:us|ena|nei)[a-z]*+|en");
 
+  private static final Pattern ADDRESS =
+      Pattern.compile("[0-9]{1,3}(?:\\.[0-9]{1,3}){3}|(?:[0-9a-f]{0,4}:){2,7}[0-9a-f]{0,4}");
+
+  /** What other modes have as the only word after {@code authentication}. */
+  private static final Set<String> NO_FIRST_HOP_KEY =
+      setOf(
+          "open periodic pre-share rsa-sig rsa-encr ecdsa-sig message-digest null none disable enable chap pap eap aaa certificate local radius tacacs");
+
   private static final Set<String> FIRST_HOP = setOf("standby vrrp hsrp glbp nhrp");
 
   private final MaskedCommand command;
@@ -89,7 +97,10 @@ final class ConfigurationSecrets {
     snmp = command.words().stream().anyMatch(word -> word.text().startsWith("snmp"));
     snmpUser = snmp && command.has(Set.of("user", "username"));
     ipsec = command.has(Set.of("spi", "session-key"));
-    firstHop = isOfAFirstHop(command) || (inFirstHop && command.word(0).equals("authentication"));
+    firstHop =
+        isOfAFirstHop(command)
+            || (inFirstHop && command.word(0).equals("authentication"))
+            || isALoneKey();
   }
 
   static boolean isOfAFirstHop(MaskedCommand command) {
@@ -135,6 +146,9 @@ final class ConfigurationSecrets {
       return at + 1;
     } else if (word.equals("unsupported-transceiver")) {
       return command.hide(at + 2);
+    } else if (word.equals("pin") && next.matches("verify|verification|modify|unlock")) {
+      return command.hidePhrase(
+          command.word(at + 2).matches("auto|enable|disable") ? at + 3 : at + 2, Set.of());
     } else if (word.equals("test") && next.equals("aaa") && command.word(at + 2).equals("group")) {
       return command.hide(at + 5);
     } else if (at == 1 && isOfEditedSnmp()) {
@@ -146,7 +160,7 @@ final class ConfigurationSecrets {
     } else if (snmp
         && word.equals("host")
         && command.word(command.word(at - 2).equals("vrf") ? at - 3 : at - 1).startsWith("snmp")) {
-      return command.hide(pastSnmpHostOptions(at + 2));
+      return namesItsCommunity(at) ? at + 2 : command.hide(pastSnmpHostOptions(at + 2));
     } else if (snmp && (BEFORE_COMMUNITY.contains(word) || isShortCommunity(at))) {
       return hideCommunities(at + 1);
     } else if (snmpUser && (word.equals("auth") || word.equals("priv"))) {
@@ -172,6 +186,20 @@ final class ConfigurationSecrets {
       return command.hide(pastQualifiers(at + 1));
     }
     return at + 1;
+  }
+
+  /** ASA and AOS-CX put a keyword before it, where others know it by its place. */
+  private boolean namesItsCommunity(int host) {
+    int first = ADDRESS.matcher(command.word(host + 2)).matches() ? host + 3 : host + 2;
+    int keyword = pastSnmpHostOptions(first);
+    return command.word(keyword).equals("community") && keyword + 1 < command.size();
+  }
+
+  /** In HSRP's mode on NX-OS and IOS XR, the key is all that follows. NX-OS may add its result. */
+  private boolean isALoneKey() {
+    return command.word(0).equals("authentication")
+        && (command.size() == 2 || command.word(2).matches("\\((?:success|failure|redirect)\\)"))
+        && !NO_FIRST_HOP_KEY.contains(command.word(1));
   }
 
   private boolean isAnExportOfKeys() {

@@ -20,7 +20,7 @@ record MaskedCommand(List<Word> words, boolean signsAreText, BitSet hidden) {
           "(?!.*(?:public|host|trusted|ssh)-key$)(?:.*[-_])?"
               + "(?:passw|passwd|passwo|passwor|password|passphrase|secr|secre|secret|key|passkey|apikey|psk|psksecret|cak|pmk|token|idtoken)"
               + "|(?:-.*|auth-?|priv-?)?pass|key-(?:octet-)?str(?:in?|ing)?|key-hex|plain-text-password-value"
-              + "|text-authentication|(?:auth|priv)-?pwd|authorization:");
+              + "|text-authentication|(?:auth|priv)-?pwd|(?:.*-)?password-l[12]|authorization:");
 
   private static final Pattern REDIRECT = Pattern.compile("[0-9]?>|\\$\\(|`");
 

@@ -66,7 +66,10 @@ final class ProgramSecrets {
       Pattern.compile(
           "chpasswd|\\| ?(?:\\S*sudo )?\\S{0,20}passwd"
               + "|sudo(?: -[a-z]*[ugp] \\S++| -\\S++){0,4} (?:-[bekn]*s[bekn]*|--stdin)\\b"
-              + "|(?<!/etc/)passwd[^;&|<]{0,80}<<< ?(?:\\$\\(|`)");
+              + "|(?<!/etc/)passwd[^;&|<]{0,80}<<< ?(?:\\$\\(|`)"
+              + "|\\| ?(?:\\S{0,20}sudo )?(?:\\S{0,20}/)?(?:sshpass|su|kinit|cryptsetup)(?: |$)"
+              + "|--pass(?:word|phrase)-(?:stdin|fd)|-pass(?:in|out)? stdin"
+              + "|(?:sshpass -p|password|passkey|secret|token)[ =]?\"?(?:\\$\\(|`)");
 
   private static final Pattern CLOSES = Pattern.compile("[^(]*(?<!\\\\)\\)");
   private static final Pattern SUBSHELL = Pattern.compile("^<?\\(");
@@ -157,7 +160,7 @@ final class ProgramSecrets {
     int end = 0;
     for (int at = 0; at < command.size(); at++) {
       String name = SUBSHELL.matcher(nameAt(command, at)).replaceFirst("");
-      if (!name.equals("echo") && !name.equals("printf")) {
+      if (!name.equals("echo") && !name.equals("printf") && !startsYes(command, at, name)) {
         continue;
       }
       end = end > at ? end : endOfSubshell(command, at);
@@ -175,6 +178,13 @@ final class ProgramSecrets {
         command.hidden().clear(command.words().get(at).end() - 1);
       }
     }
+  }
+
+  /** It is a common argument too, so it counts only where a program's name would be. */
+  private static boolean startsYes(MaskedCommand command, int at, String name) {
+    String before = nameAt(command, at - 1);
+    return name.equals("yes")
+        && (at == 0 || WRAPPERS.contains(before) || before.matches("-[a-z]*c|bash"));
   }
 
   /** Past the first word from here on that closes a bracket, or else the command's end. */

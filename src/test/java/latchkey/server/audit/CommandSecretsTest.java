@@ -7,7 +7,6 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import latchkey.model.Shipped;
-import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -227,6 +226,15 @@ class CommandSecretsTest {
         neighbor 192.0.2.1 filter-list TOP-SECRET in
         description key customer uplink
         ntp server 192.0.2.1 key 5000 prefer
+        pin verify auto {1234}
+        set auth-password-l1 {Canary}
+        snmp-server host inside 192.0.2.77 community {Canary} version 2c
+        snmp-server host inside 2001:db8::1 poll community {Canary}
+        snmp-server host 192.0.2.3 trap version v1 community {Canary}
+        snmp-server host 192.0.2.3 {community}
+        authentication {Canary} (SUCCESS)
+        authentication open
+        authentication port-control auto
         show version <cr>
         show key chain
         key chain CORE
@@ -332,14 +340,43 @@ class CommandSecretsTest {
     }
   }
 
-  @KnownIssue
+  @Test
   void andWhateverProgramHandsItOn() {
     assertThat(onLinux("yes Canary | passwd bob") + onLinux("sshpass -p $(echo Canary) ssh h"))
         .doesNotContain("Canary");
   }
 
-  /** It has the form of {@code authentication open}, and only an earlier command tells which. */
-  @KnownIssue
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sudo yes Canary | sudo passwd bob",
+        "/usr/bin/yes Canary | smbpasswd -s bob",
+        "echo Canary | tr -d x | passwd bob",
+        "echo Canary | sshpass ssh h",
+        "echo Canary | su bob",
+        "echo Canary | docker login -u bob --password-stdin",
+        "printf Canary | gpg --passphrase-fd 0 f",
+        "sshpass -p `echo Canary` ssh h",
+        "sshpass -p \"$(echo Canary)\" ssh h",
+        "tool --password $(printf %s Canary)",
+        "TOKEN=$(echo Canary | base64 -d) tool"
+      })
+  void orTakesIt(String script) {
+    assertThat(onLinux(script + "; reboot now")).doesNotContain("Canary").endsWith("; reboot now");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"set password {Canary}", "set psksecret {\"a Canary\"}", "Edit firewall.policy 7"})
+  void aCommandIsMaskedInAnyQuotedArgument(String example) {
+    String details = "service=fortigate reason=\"" + example + "\" cmd=Set";
+    String logged = details.replaceAll("\\{[^}]*}", "[secret]");
+
+    assertThat(mask("details", details.replaceAll("[{}]", ""))).isEqualTo(logged);
+    assertThat(mask("details", logged)).isEqualTo(logged);
+  }
+
+  @Test
   void andAnHsrpKeyOnALineOfItsOwn() {
     assertThat(mask("command", "authentication Canary")).doesNotContain("Canary");
   }
