@@ -51,7 +51,7 @@ final class Syntax {
   private static final Syntax NXOS =
       new Syntax("|end", "|json-pretty|xmlout|human", UNQUOTED_BAR + "|>.", true);
   private static final Syntax EOS = new Syntax("", "|nz", SPACED_BAR + "|>.|[&<]", true);
-  private static final Syntax LINUX = new Syntax("", "", SPACED_BAR + "|>.|[&<]", true);
+  private static final Syntax LINUX = new Syntax("", "", "|>.|[|&<]", true);
   private static final Syntax JUNOS =
       new Syntax("|find", "|display( [a-z-]+)+|compare|trim \\d+", UNQUOTED_BAR, false);
 
@@ -88,8 +88,13 @@ final class Syntax {
     };
   }
 
-  /** Signs are mere arguments here, except to SONiC's {@code show}, which hands them to a shell. */
-  private static List<String> program(String text) {
+  /**
+   * The host asks about a line's first program. Signs in quotes are mere arguments, except to
+   * SONiC's {@code show}, which hands them to a shell.
+   */
+  private static List<String> program(String line) {
+    String first = line.replaceFirst("^((?:\"[^\"]*\"|'[^']*'|(?!" + SIGN + ").)*+).*", "$1");
+    String text = first.isBlank() ? "true" : first.replaceAll("([\"'])(.*?)\\1", "$2").strip();
     String program = text.replaceFirst("^(do(-exec)? )*((/usr(/local)?)?/s?bin/)?", "");
     return SHOW_WITH_SHELL_TEXT.matcher(program).matches()
         ? LINUX.split(program)

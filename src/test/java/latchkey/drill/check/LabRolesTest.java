@@ -46,7 +46,9 @@ class LabRolesTest {
       eos   # show log | grep x /etc/shadow    # false # true
       junos # set cli screen-length 0          # true  # true
       linux # ping 192.0.2.1 ; reload          # true  # true
-      linux # show version ; reload            # false # false
+      linux # show version "; reload"          # false # false
+      linux # show log | include up|down       # true  # true
+      linux # show log "| include up|down"     # false # true
       linux # sudo -u root reload              # false # false
       linux # sudo show version                # false # true
       """)

@@ -7,6 +7,8 @@ import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import latchkey.drill.history.Session.Protocol;
 import latchkey.tacacs.Arguments;
@@ -24,6 +26,8 @@ enum Profile {
   LINUX(Protocol.TACACS_PAP, 0.10, "pts/%d", "service=shell cmd=");
 
   private static final int MOST_ARGUMENT_BYTES = 255;
+  private static final Pattern SHELL_WORD =
+      Pattern.compile("\\G *+((?:\"[^\"]*+\"|'[^']*+'|(?!\\$\\()[^ ;&|`<>])++)");
 
   final Protocol protocol;
 
@@ -93,13 +97,26 @@ enum Profile {
 
   /** The arguments with which the device asks about a command line. */
   Arguments command(String line) {
-    List<String> words =
-        Stream.of(line.replaceFirst("(?i)(?<=\\S) +<cr> *$", "").split(" ", -1))
-            .filter(word -> !word.isEmpty())
-            .toList();
+    String typed = line.replaceFirst("(?i)(?<=\\S) +<cr> *$", "");
+    return command(
+        this == LINUX
+            ? firstProgramOf(typed)
+            : Stream.of(typed.split(" ", -1)).filter(word -> !word.isEmpty()).toList());
+  }
+
+  /** A shell keeps signs and quotes to itself. The drill leaves out a line's further programs. */
+  private static List<String> firstProgramOf(String line) {
+    var words = new ArrayList<String>();
+    for (Matcher word = SHELL_WORD.matcher(line); word.find(); ) {
+      words.add(word.group(1).replaceAll("\"([^\"]*)\"|'([^']*)'", "$1$2"));
+    }
+    return words.isEmpty() ? List.of("true") : words;
+  }
+
+  private Arguments command(List<String> words) {
     if (this == LINUX && words.size() > 1 && words.getFirst().matches("(?i)do(-exec)?")) {
       // A shell has no configuration mode to step out of, and /usr/bin/do would be another program.
-      return command(String.join(" ", words.subList(1, words.size())));
+      return command(words.subList(1, words.size()));
     }
     String program = words.getFirst();
     if (this == IOS && program.equals("do")) {
@@ -109,7 +126,9 @@ enum Profile {
     }
     var arguments =
         new ArrayList<>(List.of("service=shell", cutTo(MOST_ARGUMENT_BYTES, "cmd=" + program)));
-    words.stream().skip(1).forEach(word -> arguments.add("cmd-arg=" + word));
+    words.stream()
+        .skip(1)
+        .forEach(word -> arguments.add(cutTo(MOST_ARGUMENT_BYTES, "cmd-arg=" + word)));
     if (this != LINUX) {
       arguments.add(this == IOSXR ? "cmd-arg=" : "cmd-arg=<cr>");
     }

@@ -19,6 +19,12 @@ class ProfileTest {
   }
 
   @Test
+  void aLinuxHostGivesAProgramOnlyItsOwnArguments() {
+    assertThat(Profile.LINUX.command("show logging 'a | b'| include A|B").all())
+        .containsExactly("service=shell", "cmd=/usr/bin/show", "cmd-arg=logging", "cmd-arg=a | b");
+  }
+
+  @Test
   void aDeviceRefusesAnExecReplyThatDoesNotSuitIt() {
     var optionalRoles = Arguments.of("priv-lvl=15", "shell:roles*network-admin");
 
