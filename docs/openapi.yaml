@@ -601,7 +601,7 @@ components:
         hash: {type: string, description: The key's SHA-256 in hexadecimal.}
     DeviceSpec:
       type: object
-      required: [name, address, platform, region]
+      required: [name, address]
       properties:
         name: {type: string}
         address: {type: string, description: An IPv4 or IPv6 address or prefix.}
@@ -615,6 +615,8 @@ components:
         change_secret_by: {type: string, format: date, description: From this day (UTC) the reply warns. Not stored.}
         no_fallback: {type: boolean, default: false, description: The device runs no command that a server has not permitted. A server that cannot decide then answers ERROR.}
         other_addresses: {type: array, items: {type: string}, description: Up to 7 more addresses of the same single device.}
+        merge: {type: boolean, default: false, description: "Fields that are left out keep their stored values. Only then may platform and region be left out."}
+        keep_groups: {type: array, items: {type: string, enum: [role, site, other]}, description: "In a merge, the stored groups that stay: role-*, site-*, or the rest."}
     RoleSpec:
       type: object
       required: [name, privilege, rules]
@@ -743,6 +745,7 @@ components:
         unchanged: {type: integer}
         entries: {type: array, description: One for each record that differs., items: {$ref: "#/components/schemas/Entry"}}
         warnings: {type: array, description: For people. Records that may not do what was meant., items: {type: string}}
+        revoked: {type: array, description: "The ids of the principals, keys and devices that the change revokes.", items: {type: string}}
     Entry:
       type: object
       required: [action, kind, name, fields]

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param changeSecretBy an ISO date from which applying this record warns; it is not stored
  * @param noFallback true if it has no other way to authorize a command; false if absent
  * @param otherAddresses those that the same single device sends from too
+ * @param merge true if the fields that are absent keep their stored values
+ * @param keepGroups in a merge, the stored groups that stay beside those given: {@code role} and
+ *     {@code site} for those that start with that word and a hyphen, and {@code other} for the rest
  */
 public record DeviceSpec(
     String name,
@@ -27,7 +30,9 @@ public record DeviceSpec(
     @Nullable Integer disconnectPort,
     @Nullable String changeSecretBy,
     @Nullable Boolean noFallback,
-    @Nullable List<String> otherAddresses) {
+    @Nullable List<String> otherAddresses,
+    @Nullable Boolean merge,
+    @Nullable List<String> keepGroups) {
 
   /** With one address. */
   public DeviceSpec(
@@ -54,6 +59,8 @@ public record DeviceSpec(
         disconnectPort,
         changeSecretBy,
         noFallback,
+        null,
+        null,
         null);
   }
 
@@ -81,7 +88,9 @@ public record DeviceSpec(
         disconnectPort,
         changeSecretBy,
         value,
-        otherAddresses);
+        otherAddresses,
+        merge,
+        keepGroups);
   }
 
   @Override

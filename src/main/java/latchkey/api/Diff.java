@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * How a change differs from the estate as it was.
  *
  * @param warnings for people, about records that may not do what was meant
+ * @param revoked the ids of the principals, keys and devices that the change revokes, if any
  */
 public record Diff(
     int added,
@@ -15,7 +16,20 @@ public record Diff(
     int removed,
     int unchanged,
     List<Entry> entries,
-    @Nullable List<String> warnings) {
+    @Nullable List<String> warnings,
+    @Nullable List<String> revoked) {
+
+  /** Of a change that revokes nothing. */
+  public Diff(
+      int added,
+      int changed,
+      int removed,
+      int unchanged,
+      List<Entry> entries,
+      @Nullable List<String> warnings) {
+    this(added, changed, removed, unchanged, entries, warnings, null);
+  }
+
   /**
    * One record that differs.
    *

@@ -21,8 +21,10 @@ import java.util.stream.Stream;
 import latchkey.api.ChangeReply;
 import latchkey.api.ChangesRequest;
 import latchkey.api.ListReply;
+import latchkey.api.MarkSpec;
 import latchkey.api.files.EstateFiles;
 import latchkey.api.files.Import;
+import latchkey.client.Client;
 import latchkey.client.NoAnswerException;
 import latchkey.client.ProblemException;
 import org.jspecify.annotations.Nullable;
@@ -122,7 +124,9 @@ final class ApplyCommand implements Callable<Integer> {
               reportUntil(reply, REPORT_EVERY_S);
             }
             return reply;
-          });
+          },
+          ApplyCommand::enforcement,
+          "");
     } catch (ProblemException e) {
       Stream.ofNullable(e.problem().errors())
           .flatMap(List::stream)
@@ -137,6 +141,14 @@ final class ApplyCommand implements Callable<Integer> {
       }
       throw e;
     }
+  }
+
+  /** As after a lock, no credential that an edit has ended can be had again. */
+  private static @Nullable Enforcement enforcement(
+      Client client, String credential, long index, List<String> revoked) {
+    List<MarkSpec> marks =
+        revoked.stream().map(id -> MarkCommand.markOn("lock", id, null)).toList();
+    return marks.isEmpty() ? null : Enforcement.of(client, credential, marks, index);
   }
 
   private void reportUntil(CompletableFuture<?> reply, int waitedS) {

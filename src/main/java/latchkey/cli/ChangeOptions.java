@@ -45,7 +45,10 @@ final class ChangeOptions {
 
   /** Asks how far a change that was saved at this index has come. */
   interface FollowUp {
-    Enforcement ask(Client client, String credential, long index, List<String> members);
+    /**
+     * {@code members} are the subjects that the reply names, in groups or as revoked by an edit.
+     */
+    @Nullable Enforcement ask(Client client, String credential, long index, List<String> members);
   }
 
   @Option(
@@ -90,7 +93,9 @@ final class ChangeOptions {
           credential -> {
             ChangeReply reply = Connection.await(submission.send(client, credential, requestId));
             Long index = reply.index();
-            List<String> members = requireNonNullElse(reply.members(), List.of());
+            Diff diff = reply.diff();
+            List<String> members =
+                requireNonNullElse(diff == null ? reply.members() : diff.revoked(), List.of());
             return followUp == null || index == null
                 ? print(reply, requestId, null)
                 : printWith(
@@ -228,6 +233,9 @@ final class ChangeOptions {
     int unlisted = diff.added() + diff.changed() + diff.removed() - diff.entries().size();
     if (unlisted > 0 && !diff.entries().isEmpty()) {
       text.append("and %d more%n".formatted(unlisted));
+    }
+    if (diff.revoked() != null) {
+      diff.revoked().forEach(id -> text.append("revoke ").append(id).append('\n'));
     }
     return text
         + "%d added, %d changed, %d removed, %d unchanged.%n"

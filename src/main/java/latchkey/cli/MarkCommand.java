@@ -121,6 +121,10 @@ abstract class MarkCommand implements Callable<Integer> {
   }
 
   MarkSpec markOn(String kind, String subject) {
+    return markOn(kind, subject, reason);
+  }
+
+  static MarkSpec markOn(String kind, String subject, @Nullable String reason) {
     String[] parts = subject.split(":", 2);
     if (parts.length == 1) {
       return MarkSpec.of(kind, SubjectKind.PRINCIPAL, subject, reason);

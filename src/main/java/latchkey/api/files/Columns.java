@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import latchkey.api.GroupSource;
 import latchkey.api.Slugs;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -42,6 +43,7 @@ final class Columns {
 
   private final List<String> names;
   private final EstateFiles estate;
+  private final ObjectNode emptyRow;
 
   /** Another system wrote it, so not every row is meant for this one. */
   private final boolean exported;
@@ -54,6 +56,7 @@ final class Columns {
     this.names = names;
     this.estate = estate;
     exported = !names.contains("address");
+    emptyRow = emptyRow();
   }
 
   /** Null unless this row is a header. */
@@ -91,7 +94,7 @@ final class Columns {
       estate.skip(name, reason);
       return Optional.empty();
     }
-    ObjectNode device = JsonNodeFactory.instance.objectNode();
+    ObjectNode device = emptyRow.deepCopy();
     VERBATIM.forEach(
         (column, field) -> cell(row, column).ifPresent(text -> device.put(field, text)));
     cell(row, "name").ifPresent(_ -> device.put("name", name));
@@ -107,12 +110,40 @@ final class Columns {
     cell(row, "requiremessageauthenticator")
         .ifPresent(text -> device.put("require_message_authenticator", truth(text)));
     cell(row, "nofallback").ifPresent(text -> device.put("no_fallback", truth(text)));
-    var groups = device.putArray("groups");
-    cell(row, "groups").stream().flatMap(BETWEEN_GROUPS::splitAsStream).forEach(groups::add);
-    if (exported) {
-      exportedGroups(row).forEach(groups::add);
-    }
+    Stream.concat(
+            cell(row, "groups").stream().flatMap(BETWEEN_GROUPS::splitAsStream),
+            exported ? exportedGroups(row) : Stream.empty())
+        .forEach(group -> device.withArrayProperty("groups").add(group));
     return Optional.of(device);
+  }
+
+  /** What a row of empty cells says. A field that has no column keeps its stored value. */
+  private ObjectNode emptyRow() {
+    ObjectNode device = JsonNodeFactory.instance.objectNode().put("merge", "true");
+    if (names.contains("disconnectport")) {
+      device.put("disconnect_port", "0");
+    }
+    if (names.contains("requiremessageauthenticator")) {
+      device.put("require_message_authenticator", "true");
+    }
+    if (names.contains("nofallback")) {
+      device.put("no_fallback", "false");
+    }
+    if (names.contains("otheraddresses")
+        || (exported && INTERFACE_ADDRESSES.stream().filter(names::contains).count() > 1)) {
+      device.putArray("other_addresses");
+    }
+    List<GroupSource> absent = Stream.of(GroupSource.values()).filter(it -> !gives(it)).toList();
+    if (absent.size() < GroupSource.values().length) {
+      device.putArray("groups");
+      absent.forEach(it -> device.withArrayProperty("keep_groups").add(it.word()));
+    }
+    return device;
+  }
+
+  private boolean gives(GroupSource source) {
+    return names.contains("groups")
+        || (exported && names.contains(source == GroupSource.OTHER ? "tags" : source.word()));
   }
 
   /** A tag with no letter or digit names no group. */

@@ -30,7 +30,7 @@ final class Differences {
   }
 
   /** For the caller. There may be a million entries, so each is made only as it is written. */
-  Diff diff(List<String> warnings) {
+  Diff diff(List<String> warnings, List<String> revoked) {
     var counts = new HashMap<String, Integer>();
     all.forEach(each -> counts.merge(each.action(), 1, Integer::sum));
     var entries =
@@ -51,7 +51,8 @@ final class Differences {
         counts.getOrDefault("remove", 0),
         unchanged,
         entries,
-        warnings);
+        warnings,
+        revoked.isEmpty() ? null : revoked);
   }
 
   /**

@@ -57,6 +57,13 @@ final class Specs {
       Pattern.compile("[\\x{2010}-\\x{2015}\\x{2018}-\\x{201F}\\x{2026}\\x{2212}]");
   private static final Pattern LOOSE_SPACE = Pattern.compile("(?:^| ) (?![*?{])| $");
 
+  private static final Pattern LONG_ESCAPE =
+      Pattern.compile("(?s)\\\\(?:Q.*?(?:\\\\E|\\z)|[pP]\\w|x\\p{XDigit}{2}|[\\\\ ])");
+
+  /** A star as a word of its own, at the end of a word, or before a file's ending. */
+  private static final Pattern WILDCARD =
+      Pattern.compile("(?:[\\w/:=-]|(?<=[^ |(]) )\\*(?=$|[ |)$]|\\( |\\.\\w)");
+
   private static final int MAX_REQUEST_ID_LENGTH = 200;
   private static final int MAX_REASON_LENGTH = 1000;
 
@@ -287,6 +294,12 @@ final class Specs {
     if (LOOSE_SPACE.matcher(outsideClasses).find()) {
       throw Refused.invalid(
           "A pattern starts or ends with a space, or has two in a row, which no command does.");
+    }
+    String words =
+        CLASS_OR_ESCAPE.matcher(LONG_ESCAPE.matcher(pattern).replaceAll("#")).replaceAll("#");
+    if (pattern.startsWith("*") || WILDCARD.matcher(words).find()) {
+      throw Refused.invalid(
+          "A pattern uses * as a wildcard, but in a regular expression it only repeats the character before it. Write .* for any text, as in 'clear ip bgp( .*)?' or 'show run.*', and \\* for a star itself.");
     }
   }
 

@@ -42,9 +42,9 @@ class EstateFilesTest {
   void ourOwnCsvSkipsOtherColumnsAndLeavesAMisspeltPlatformToBeRefused() throws IOException {
     String wider = CSV.replace("secret", "secret,tags,role,site").replace("0123", "0123,a,b,c");
 
-    assertThat(request("a.csv", wider).devices()).containsExactly(R1);
+    assertThat(request("a.csv", wider).devices()).containsExactly(merging(R1));
     assertThat(request("a.csv", CSV.replace("ios", "Cisco IOS 15.2")).devices())
-        .containsExactly(R1);
+        .containsExactly(merging(R1));
     assertThat(request("a.csv", CSV.replace("ios", "ios-swich")).devices())
         .extracting(DeviceSpec::platform)
         .containsExactly("ios-swich");
@@ -251,13 +251,13 @@ class EstateFilesTest {
             "sep=,\nInventory, spring,,,,\n\n" + CSV + ",,,,,\n\n",
             CSV.replace("name,address", "Name,\"ADDRESS\"")
                 .replace("core edge", "\"core, edge\""))) {
-      assertThat(request("a.csv", text).devices()).as(text).containsExactly(R1);
+      assertThat(request("a.csv", text).devices()).as(text).containsExactly(merging(R1));
     }
     assertThat(
             read("a.csv", CSV.getBytes(UTF_16))
                 .request("id", false, List.of("devices"), false, null)
                 .devices())
-        .containsExactly(R1);
+        .containsExactly(merging(R1));
   }
 
   @Test
@@ -267,7 +267,7 @@ class EstateFilesTest {
     String yaml =
         "devices: [{name: r1, address: 192.0.2.1, platform: ios, region: west, groups: [core, edge], secret: '0123', no_fallback: true}]";
 
-    assertThat(request("a.csv", csv).devices()).containsExactly(R1.withNoFallback(true));
+    assertThat(request("a.csv", csv).devices()).containsExactly(merging(R1).withNoFallback(true));
     assertThat(request("a.yaml", yaml).devices()).containsExactly(R1.withNoFallback(true));
   }
 
@@ -282,13 +282,13 @@ class EstateFilesTest {
             """)
                 .devices())
         .containsExactly(
-            DeviceSpec.of(
+            merging(DeviceSpec.of(
                 "r1",
                 "192.0.2.1",
                 "ios",
                 "west",
                 List.of("pci-scope", "gold", "role-core-router", "site-sao-paulo-1"),
-                null));
+                null)));
   }
 
   @Test
@@ -470,5 +470,9 @@ class EstateFilesTest {
 
   private EstateFiles read(String name, byte[] bytes) throws IOException {
     return EstateFiles.read(List.of(Files.write(dir.resolve(name), bytes)), how);
+  }
+
+  private static DeviceSpec merging(DeviceSpec it) {
+    return new DeviceSpec(it.name(), it.address(), it.platform(), it.region(), it.groups(), it.secret(), null, null, null, null, null, null, true, null);
   }
 }

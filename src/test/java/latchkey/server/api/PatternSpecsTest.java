@@ -47,4 +47,44 @@ class PatternSpecsTest {
   void whatIsOptionalOrInAClassIsTaken(String pattern) {
     assertThatCode(() -> Specs.checkCanMatch(pattern)).doesNotThrowAnyException();
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "clear ip bgp *",
+        "clear ip bgp * soft",
+        "clear ip (bgp *|ospf)",
+        "^debug *$",
+        "*",
+        "*reload*",
+        "show run*",
+        "conf* t*",
+        "conf*( .*)?",
+        "interface Gi0/*",
+        "delete flash:*",
+        "delete *.bin",
+        "rm -rf /*"
+      })
+  void aWildcardIsRefusedWithTheRightSpelling(String pattern) {
+    assertThatThrownBy(() -> Specs.checkCanMatch(pattern))
+        .hasMessageContaining("Write .* for any text");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "clear ip bgp \\*",
+        "clear ip bgp [*]",
+        "\\Qclear ip bgp *\\E",
+        "vlan \\d*",
+        "a\\pL*",
+        "a\\x41*",
+        "show( [a-z]+)*",
+        "show .*\\| *count",
+        "vlan 0*(1|2)",
+        "ping 10.*"
+      })
+  void aStarThatMeansWhatItDoesIsTaken(String pattern) {
+    assertThatCode(() -> Specs.checkCanMatch(pattern)).doesNotThrowAnyException();
+  }
 }

@@ -1,0 +1,69 @@
+package latchkey.server.api;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
+
+import java.util.List;
+import java.util.stream.Stream;
+import latchkey.api.DeviceSpec;
+import latchkey.api.GroupSource;
+import latchkey.model.Device;
+import latchkey.model.Prefix;
+import latchkey.model.Refused;
+import org.jspecify.annotations.Nullable;
+
+/** Completes a device's record that gives only some fields, as a row of a table does. */
+final class DeviceMerge {
+  private DeviceMerge() {}
+
+  /** A record that asks for no merge, or is of a new device, stays as it is. */
+  static DeviceSpec of(DeviceSpec given, @Nullable Device stored) {
+    boolean merges = Boolean.TRUE.equals(given.merge());
+    List<GroupSource> kept =
+        Specs.listed(given.keepGroups(), "keep_groups").stream()
+            .map(word -> Specs.choice(GroupSource.values(), word, "keep_groups"))
+            .toList();
+    if (!merges && !kept.isEmpty()) {
+      throw Refused.invalid("'keep_groups' needs 'merge: true'.");
+    }
+    if (!merges || stored == null) {
+      return given;
+    }
+    return new DeviceSpec(
+        given.name(),
+        given.address(),
+        requireNonNullElse(given.platform(), stored.platform().label()),
+        requireNonNullElse(given.region(), stored.region()),
+        groups(given.groups(), kept, stored),
+        given.secret(),
+        given.secondSecret(),
+        requireNonNullElse(
+            given.requireMessageAuthenticator(), stored.requiresMessageAuthenticator()),
+        requireNonNullElse(given.disconnectPort(), stored.disconnectPort()),
+        given.changeSecretBy(),
+        requireNonNullElse(given.noFallback(), stored.noFallback()),
+        requireNonNullElseGet(given.otherAddresses(), () -> otherAddresses(given, stored)),
+        null,
+        null);
+  }
+
+  private static List<String> groups(
+      @Nullable List<String> given, List<GroupSource> kept, Device stored) {
+    return given == null
+        ? stored.groups()
+        : Stream.concat(
+                given.stream(),
+                stored.groups().stream().filter(it -> kept.contains(GroupSource.of(it))))
+            .distinct()
+            .toList();
+  }
+
+  /** One of them may have become the first. */
+  private static List<String> otherAddresses(DeviceSpec given, Device stored) {
+    Prefix first = Specs.prefix(Specs.required(given.address(), "address"));
+    return stored.addresses().stream()
+        .filter(it -> !it.equals(first) && !it.equals(stored.prefix()))
+        .map(Prefix::toString)
+        .toList();
+  }
+}
