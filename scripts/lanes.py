@@ -23,6 +23,7 @@ MAVEN = [os.environ.get("MVN", "mvn"), "--batch-mode", "--no-transfer-progress"]
 CLUSTER_TESTS = ("IT*.java", "*IT.java", "*ITCase.java")
 TOTALS = re.compile(r"Tests run: (\d+), Failures: (\d+), Errors: (\d+), Skipped: (\d+)$", re.M)
 KNOWN_ISSUES = ROOT / "faults" / "known-issues.txt"
+FAILED_CHECK = re.compile(r"^FAULT ", re.M)
 ONE_CLASS = re.compile(r"^.*Tests run: .* -- in .*$", re.M)
 
 
@@ -96,8 +97,6 @@ class Job:
 class KnownIssue(Job):
     """A script in faults/ that is expected to fail. It exits 1 while its bug shows, and then 0."""
 
-    depends_on_timing: bool = False
-
     @property
     def need(self) -> Need:
         return ONE_SCRIPT
@@ -109,7 +108,8 @@ class KnownIssue(Job):
         return [1, 0, 0, 1] if self.passed(exit_code, output) else [1, 1, 0, 0]
 
     def passed(self, exit_code: int, output: str) -> bool:
-        return exit_code == 1 or self.depends_on_timing
+        """Python also exits 1 if it cannot load the script, so a check must have failed too."""
+        return exit_code == 1 and FAILED_CHECK.search(output) is not None
 
 
 @dataclass(frozen=True)
@@ -146,8 +146,7 @@ def all_jobs() -> dict[str, Job]:
 
 
 def known_issues() -> list[Job]:
-    rows = [line.split() for line in KNOWN_ISSUES.read_text().splitlines()]
-    return [KnownIssue(name, [], depends_on_timing=notes == ["timing"]) for name, *notes in rows]
+    return [KnownIssue(name, []) for name in KNOWN_ISSUES.read_text().split()]
 
 
 def ticks(cpus: Iterable[int]) -> tuple[int, int, int]:
@@ -218,9 +217,8 @@ def run_in_lanes(jobs: Iterable[Job], cpus: Sequence[int], options: Sequence[str
 
 def tell(result: Result) -> Result:
     if result.passed and isinstance(result.job, KnownIssue):
-        outcome = {1: "still shows", 0: "did not show"}.get(result.exit_code, "could not be set up")
         print(
-            f"[INFO] The known issue {result.job.name} {outcome}, in {result.figures}", flush=True
+            f"[INFO] The known issue {result.job.name} still shows, in {result.figures}", flush=True
         )
     elif result.passed:
         for line in ONE_CLASS.findall(result.output):
