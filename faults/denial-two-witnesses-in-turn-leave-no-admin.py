@@ -50,7 +50,11 @@ def scenario(lab):
     say(
         f"the old key: {key_status(lab, east, lab.facts['admin_key'])}, ops: {key_status(lab, east, ops_key)}"
     )
-    check("the admin's new key signs in", key_status(lab, east, new_key), 200)
+    keys = [new_key, *(it.read_text().strip() for it in lab.dir.glob("*/data/rescue-*.key"))]
+    working = [key for key in keys if key_status(lab, east, key) == 200]
+    check("keys of admins that sign in", len(working), 1)
+    for key in working:
+        apply(lab, east, sign_in(lab, east, key), principals=[new_job("next", admin=True)[0]])
 
 
 run(scenario, "--servers", "1")

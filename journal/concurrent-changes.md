@@ -24,3 +24,19 @@ forgets it at the same entry, a day or 200,000 changes later. Two cases were add
 upgraded before servers.
 
 A steady stream of small changes can starve a bulk one. It then fails with `conflict`.
+
+## By record, from level 5
+
+`denial-small-changes-starve-a-bulk-one.py` showed that: an import of 10,000 devices failed beside a few edits a second of one other device.
+
+| Option | Why not |
+|---|---|
+| The server sees that nothing of its own changed, and sends a new index | The next small change lands within that round trip |
+| A bulk change holds off the others | A removal, which revokes, would wait for an import |
+| Send the name of every record that a plan gives | 450,000 names to change one device |
+| Send a Bloom filter of them | A large plan fills it |
+| **Send up to 256 names of a kind, and otherwise "many"** | Chosen |
+
+The directory remembers the names of the last changes, 50,000 in all. A small plan is overtaken if another has named one of its records, or many of their kind. A large one is overtaken by another large one, or if it edits a record that a small one named.
+If it only gave such a record unchanged, it passes, and the result is that of the large one coming first. Only a large plan can pass a small one in this way, never the reverse, so no cycle can form.
+A plan that is late, edits a platform, or is older than what is remembered gets the old rule. `PlansTest` has the cases.

@@ -42,3 +42,9 @@ a busy job's real revocations, and lets the thief of one sign-in stop its owner 
 The flood is a known issue, which a lock on the job ends. `MarkingTest.aJobCannotGoOnMarkingTokensThatNeverExisted` is expected to fail.
 
 We weighed signing each token's serial, so that only made-up ones would count. It would not stop the same marks on real ones, and the manual offers only the revocation of one's own sign-in.
+
+### A bound that refuses nothing, from level 5
+
+The ration failed because it refused. A mark on the principal ends all that any mark on its credentials could, and takes one row however often it is repeated. So the directory counts a principal's own marks, and past 5,000 in a day it writes that mark in their place.
+It counts in the state machine, so a retry or a refused try costs nothing. A sign-in that ends itself is not counted, or a busy job's logouts would end its other runs.
+The cost is that a job which revokes over 5,000 real tokens a day loses its other shells at each further one. It should log out instead, or have the right `revoke`.

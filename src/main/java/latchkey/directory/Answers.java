@@ -3,7 +3,9 @@ package latchkey.directory;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 import latchkey.model.Digest;
@@ -80,6 +82,17 @@ final class Answers {
   long decidedAtMs(Digest id) {
     Answer answer = answers.get(id);
     return answer == null ? 0 : answer.decidedAtMs();
+  }
+
+  /** For each engineer, how many of these sign-ins were made at this index or later. */
+  Map<String, Long> signInsFrom(long index) {
+    var counts = new HashMap<String, Long>();
+    for (Answer answer : answers.values()) {
+      if (answer.outcome() instanceof Outcome.SignedIn(SignIn signIn) && signIn.epoch() >= index) {
+        counts.merge(signIn.principal(), 1L, Long::sum);
+      }
+    }
+    return counts;
   }
 
   void forgetOld(long nowMs) {

@@ -83,7 +83,7 @@ public final class ChangeRules {
             || (locks.byOperator() != 0
                 && request.contains(new Mark(unlock.kind(), unlock.subject(), locks.byOperator())));
     if (!byOperatorGoes) {
-      checkUnlock(unlock, new Locks(locks.byOperator(), 0));
+      checkUnlock(unlock, locks.ofOperators());
     }
   }
 

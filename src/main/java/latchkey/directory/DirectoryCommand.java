@@ -35,4 +35,8 @@ sealed interface DirectoryCommand {
   /** As {@link Raise}, for a level that was lost, and that a witness at this index has reached. */
   @Since(4)
   record Regain(int level, long index) implements DirectoryCommand {}
+
+  /** Adds this admin if no other can sign in. Gives {@link Saved}. */
+  @Since(5)
+  record Rescue(Account admin) implements DirectoryCommand {}
 }

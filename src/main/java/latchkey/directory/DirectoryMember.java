@@ -50,6 +50,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   private final List<String> peers;
   private final Publisher publisher;
   private final Gate progress;
+  private final AdminRescue rescue;
   private final DirectoryCommand.Found founding;
   private final Layout layout;
   private final String region;
@@ -64,7 +65,8 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       Surroundings around,
       ReplicatedLog log,
       DirectoryCommand.Found founding,
-      BiConsumer<String, List<String>> audit) {
+      BiConsumer<String, List<String>> audit,
+      AdminRescue.KeyDrop drop) {
     this.audit = audit;
     this.loop = around.loop();
     layout = around.layout();
@@ -79,6 +81,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
     service = new GroupService<>(around, members, replica, DirectoryRequest.CODEC, this);
     publisher = Publisher.of(state.mirror(), loop);
     progress = new Gate(loop);
+    rescue = new AdminRescue(around, replica, state.mirror(), drop, audit);
   }
 
   /**
@@ -93,9 +96,11 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       ReplicatedLog log,
       Account firstAdmin,
       int firstLevel,
-      BiConsumer<String, List<String>> audit) {
+      BiConsumer<String, List<String>> audit,
+      AdminRescue.KeyDrop drop) {
     var member =
-        new DirectoryMember(around, log, new DirectoryCommand.Found(firstAdmin, firstLevel), audit);
+        new DirectoryMember(
+            around, log, new DirectoryCommand.Found(firstAdmin, firstLevel), audit, drop);
     around.loop().execute(() -> member.join(around));
     return member.service;
   }
@@ -116,6 +121,8 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       // In a later era an empty directory is one that was lost, and witnesses would copy it.
       if (!state.isFounded() && replica.term() >>> Position.ERA_SHIFT == 0) {
         replica.submit(founding, founding.level());
+      } else if (replica.term() >>> Position.ERA_SHIFT != 0) {
+        rescue.startIfDue();
       }
     }
   }
@@ -253,7 +260,9 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
               var taken = (LastRestore.Taken) result;
               if (!taken.lines().isEmpty()) {
                 audit.accept(caller.id(), taken.lines());
-                if (!ChangeRules.hasAnAdmin(state.mirror().view())) {
+                if (AdminRescue.isDue(state.mirror().view())) {
+                  rescue.startIfDue();
+                } else if (!ChangeRules.hasAnAdmin(state.mirror().view())) {
                   LoggerFactory.getLogger(DirectoryMember.class)
                       .error(
                           "No admin can sign in any more. Stop all three directory members, and run 'latchkey restore', which adds one. See 'Restore the directory' in the runbook");

@@ -51,7 +51,8 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   private final CodeSteps codes = new CodeSteps();
   private final SecretSteps secrets = new SecretSteps();
   private final Answers changes = new Answers(Duration.ofDays(1));
-  private final Overtaking overtaking = new Overtaking(changes);
+  private final Overtaking overtaking = new Overtaking(changes, new RecentChanges());
+  private final OwnMarks ownMarks = new OwnMarks();
   private final Answers signIns = new Answers(Duration.ofMinutes(2));
   private final Deque<Dated> pastIndexes = new ArrayDeque<>();
   private final Map<Long, Dated> bulks = new TreeMap<>();
@@ -79,7 +80,9 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   Locks locksOn(Subject subject) {
     boolean engineer = subject.kind() == Subject.Kind.PRINCIPAL;
     return new Locks(
-        view().marks().lockOn(subject), engineer ? codes.lockOn(subject.principal(), nowMs) : 0);
+        view().marks().lockOn(subject),
+        engineer ? codes.lockOn(subject.principal(), nowMs) : 0,
+        view().marks().olderLocksOn(subject));
   }
 
   CodeLocks codeLocksAfter(String subjectId, int most) {
@@ -114,7 +117,8 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       case DirectoryCommand.Regain(int level, long index) -> regain(level, index);
       case DirectoryCommand.Advance(Growth growth) -> advance(growth);
       case DirectoryCommand.Prune(long markLifetimeMs) -> prune(markLifetimeMs);
-      // These hold even if they shut out the last admin, whom another restore can replace.
+      case DirectoryCommand.Rescue(Account admin) -> rescue(admin);
+      // These hold even if they shut out the last admin, whom a rescue then replaces.
       case DirectoryCommand.Deny(LateDenials late) -> lastRestore.take(late, mirror);
     };
   }
@@ -142,12 +146,26 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     return raise(level);
   }
 
+  private Saved rescue(Account admin) {
+    if (!AdminRescue.isDue(view())
+        || view().estate().accounts().get(admin.principal().name()) != null) {
+      throw new Refused(Refusal.CONFLICT);
+    }
+    return publish(new Delta.Edited(admin.edits()));
+  }
+
   private Saved raise(int level) {
     if (level <= level()) {
       return new Saved(view().index());
     }
     if (!Feature.CODES_BY_SECRET.isOnAt(level())) {
-      codes.recent(nowMs).forEach(this::inheritSpend);
+      Map<String, Long> sincePlan =
+          Feature.DATED_SPENDS.isOnAt(level)
+              ? signIns.signInsFrom(overtaking.lastPlan())
+              : Map.of();
+      codes
+          .recent(nowMs)
+          .forEach((name, step) -> inheritSpend(name, step, sincePlan.getOrDefault(name, 0L)));
     }
     Saved saved = publish(new Delta.Raised(level));
     lastRestore.noteDevices(view());
@@ -166,12 +184,19 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     return saved;
   }
 
-  /** A secret leaves its engineer by a change of the estate, and that leaves a mark on the name. */
-  private void inheritSpend(String name, long step) {
+  /**
+   * A secret leaves its engineer by a change of the estate, and that leaves a mark on the name.
+   *
+   * @param sincePlan how many steps the engineer is known to have spent since the last such change
+   */
+  private void inheritSpend(String name, long step, long sincePlan) {
     Account account = view().estate().accounts().get(name);
-    boolean mayHaveMoved =
-        view().marks().standings().get(Subject.principal(name).id()) != null
-            && Totp.stepAt(overtaking.lastPlanAtMs()) >= step - 1;
+    boolean marked = view().marks().standings().get(Subject.principal(name).id()) != null;
+    long lastBeforePlan = Totp.stepAt(overtaking.lastPlanAtMs()) + 1;
+    if (marked && sincePlan > 0) {
+      secrets.spentByAny(Math.min(step - sincePlan, lastBeforePlan));
+    }
+    boolean mayHaveMoved = marked && sincePlan == 0 && step <= lastBeforePlan;
     long version = account == null || mayHaveMoved ? SecretSteps.MOVED : account.enrolmentVersion();
     secrets.spent(SecretSteps.UNKNOWN, name, version, step);
   }
@@ -207,11 +232,12 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       case Proposal.Enrol enrol -> enrol(enrol);
       case Proposal.Resolve question -> resolve(question);
       case Proposal.Grow(SignIn by, Growth growth) -> grow(by, growth);
-      case Proposal.ApplyPlan(long basis, Proposal.ApplyEdits change) ->
-          unlessOvertaken(basis, change.origin(), change, List.of(change.edits()));
-      case Proposal.SwitchOnPlan(long basis, Proposal.SwitchOn change) -> {
+      case Proposal.ApplyPlan(long basis, Proposal.ApplyEdits change, Footprint footprint) ->
+          unlessOvertaken(basis, footprint, change.origin(), change, List.of(change.edits()));
+      case Proposal.SwitchOnPlan(long basis, Proposal.SwitchOn change, Footprint footprint) -> {
         try {
-          yield unlessOvertaken(basis, change.origin(), change, view().chunksOf(change.bulk()));
+          yield unlessOvertaken(
+              basis, footprint, change.origin(), change, view().chunksOf(change.bulk()));
         } finally {
           discard(change.bulk());
         }
@@ -221,14 +247,18 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
 
   /** The refusal is not remembered, so that the same request can come again with a new plan. */
   private Object unlessOvertaken(
-      long basis, Proposal.Origin origin, Proposal change, List<List<Edit>> chunks) {
+      long basis,
+      Footprint footprint,
+      Proposal.Origin origin,
+      Proposal change,
+      List<List<Edit>> chunks) {
     if (!changes.has(origin.id())) {
-      overtaking.checkPlan(basis, chunks, view());
+      overtaking.checkPlan(basis, footprint, chunks, view());
     }
     Estate before = view().estate();
     Object result = decide(change);
     if (view().estate() != before) {
-      overtaking.notePlan(chunks, (Saved) result, view(), nowMs);
+      overtaking.notePlan(footprint, chunks, (Saved) result, view(), nowMs);
     }
     return result;
   }
@@ -277,7 +307,8 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     var codeUnlocks = new ArrayList<String>();
     for (Mark mark : marks) {
       // Release 0.3.0 could begin an era whose indexes are as high as those numbers.
-      boolean ordinary = guarded && mark.lock() == view().marks().lockOn(mark.subject());
+      boolean ordinary =
+          guarded && locksOn(mark.subject()).ofOperators().standing().contains(mark.lock());
       if (LocalLock.isNumber(mark.lock()) && Feature.LOCAL_LOCKS.isOnAt(level()) && !ordinary) {
         LocalLockRules.checkLifts(mark);
         continue;
@@ -299,7 +330,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
         codeUnlocks.add(mark.subject().principal());
       }
     }
-    Saved saved = publish(new Delta.Marked(marks));
+    Saved saved = publish(new Delta.Marked(ownMarks.take(by, marks, view(), nowMs)));
     codeUnlocks.forEach(codes::unlock);
     return saved;
   }
@@ -425,7 +456,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     Enrolment enrolment = enrol.enrolment().invitedBy(inviter.asInviter().filter(_ -> guarded));
     Saved saved = publish(new Delta.Edited(List.of(new Edit.PutEnrolment(name, enrolment))));
     if (guarded) {
-      overtaking.noteEnrolment(enrol, saved, nowMs);
+      overtaking.noteEnrolment(enrol, saved, view(), nowMs);
     }
     return saved;
   }
@@ -494,7 +525,9 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
         FrozenPart.of(DATED, bulks.values()),
         secrets.freeze(),
         lastRestore.freeze(),
-        tail.freeze());
+        tail.freeze(),
+        overtaking.recent().freeze(),
+        ownMarks.freeze());
   }
 
   @Override
@@ -511,5 +544,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     secrets.restore(in, version);
     lastRestore.restore(in, version);
     tail.restore(in, version);
+    overtaking.recent().restore(in, version);
+    ownMarks.restore(in, version);
   }
 }

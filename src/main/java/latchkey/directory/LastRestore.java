@@ -107,9 +107,11 @@ final class LastRestore {
     }
     state =
         new State(state.restore(), both(state.heard(), late.index()), admins.with(needed).taken());
-    return Stream.concat(
-            needed.stream().map(it -> "take admin principal:" + it.principal().name()),
-            late.applyTo(mirror).stream())
+    return Stream.of(
+            needed.stream().map(it -> "take admin principal:" + it.principal().name()).toList(),
+            late.applyTo(mirror),
+            late.locksBroughtBack(mirror.view()))
+        .flatMap(List::stream)
         .toList();
   }
 

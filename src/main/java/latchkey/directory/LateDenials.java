@@ -1,6 +1,7 @@
 package latchkey.directory;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Gatherers;
@@ -10,9 +11,11 @@ import latchkey.feed.Delta;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Account;
+import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.Mark;
+import latchkey.model.Marks;
 import latchkey.model.Names;
 import latchkey.model.Prefix;
 import latchkey.model.Subject;
@@ -35,6 +38,7 @@ import latchkey.wire.Since;
  * @param movedBoxes the addresses of those that were removed, renamed or moved
  * @param more another piece follows
  * @param admins every one that can sign in at the witness. Only the last piece has them
+ * @param locked the sorted hashes of the subjects that are locked at the witness, in the last piece
  */
 record LateDenials(
     long index,
@@ -46,7 +50,8 @@ record LateDenials(
     @Since(4) List<DevicePrints.Print> edited,
     @Since(4) List<Prefix> movedBoxes,
     @Since(4) boolean more,
-    @Since(4) List<Account> admins) {
+    @Since(4) List<Account> admins,
+    @Since(5) Optional<long[]> locked) {
   private static final int DEVICES_PER_PIECE = 10_000;
 
   LateDenials {
@@ -55,14 +60,42 @@ record LateDenials(
     }
   }
 
+  static long hashOf(Marks.Lock lock) {
+    return Digest.of(lock.subject().id()).high();
+  }
+
+  /** A line for each lock that is back because its unlock was lost. No witness may lift one. */
+  List<String> locksBroughtBack(View view) {
+    return locked.stream()
+        .flatMap(
+            its ->
+                view.marks()
+                    .locks()
+                    .filter(
+                        lock ->
+                            lock.index() <= index && Arrays.binarySearch(its, hashOf(lock)) < 0))
+        .map(lock -> "keep the lock on " + lock.subject().id() + ", which this witness lacks")
+        .sorted()
+        .toList();
+  }
+
   /** The same in pieces that each fit a message, since a lost import can be huge. */
   List<LateDenials> pieces() {
     var pieces = new ArrayList<LateDenials>();
     for (var some : edited.stream().gather(Gatherers.windowFixed(DEVICES_PER_PIECE)).toList()) {
       pieces.add(
           new LateDenials(
-              index, List.of(), List.of(), List.of(), List.of(), List.of(), some, List.of(), true,
-              List.of()));
+              index,
+              List.of(),
+              List.of(),
+              List.of(),
+              List.of(),
+              List.of(),
+              some,
+              List.of(),
+              true,
+              List.of(),
+              Optional.empty()));
     }
     pieces.add(
         new LateDenials(
@@ -75,13 +108,24 @@ record LateDenials(
             List.of(),
             movedBoxes,
             false,
-            admins));
+            admins,
+            locked));
     return pieces;
   }
 
   LateDenials withAccounts(List<Known> others) {
     return new LateDenials(
-        index, marks, others, removedAccounts, devices, grants, edited, movedBoxes, more, admins);
+        index,
+        marks,
+        others,
+        removedAccounts,
+        devices,
+        grants,
+        edited,
+        movedBoxes,
+        more,
+        admins,
+        locked);
   }
 
   boolean hasAMarkOn(Subject subject) {

@@ -20,7 +20,7 @@ import latchkey.wire.Feature;
  * What was saved since the index that a plan or an enrolment was made at, and would be undone by it
  * or clash with it. The notes are kept among the answers, under ids that no request has.
  */
-record Overtaking(Answers notes) {
+record Overtaking(Answers notes, RecentChanges recent) {
   private static final Digest LAST_PLAN = Digest.of("plan");
   private static final Digest LAST_PLAN_WITH_SECRETS = Digest.of("secrets");
   private static final Digest LAST_ENROLMENT = Digest.of("enrolment");
@@ -29,10 +29,16 @@ record Overtaking(Answers notes) {
     return notes.decidedAtMs(LAST_PLAN);
   }
 
-  void checkPlan(long basis, List<List<Edit>> chunks, View view) {
-    if (notes.savedAt(LAST_PLAN) > basis
-        || (notes.savedAt(LAST_ENROLMENT) > basis
-            && editsIn(chunks).anyMatch(Overtaking::isOfAnEngineer))) {
+  long lastPlan() {
+    return notes.savedAt(LAST_PLAN);
+  }
+
+  void checkPlan(long basis, Footprint footprint, List<List<Edit>> chunks, View view) {
+    boolean overtaken =
+        lastPlan() > basis
+            || (notes.savedAt(LAST_ENROLMENT) > basis
+                && editsIn(chunks).anyMatch(Overtaking::isOfAnEngineer));
+    if (overtaken && !recent.leaveAlone(basis, footprint, editsIn(chunks))) {
       throw new Refused(
           Refusal.CONFLICT, "Other changes were saved while this one was planned. Apply it again.");
     }
@@ -41,7 +47,8 @@ record Overtaking(Answers notes) {
     }
   }
 
-  void notePlan(List<List<Edit>> chunks, Saved saved, View view, long nowMs) {
+  void notePlan(Footprint footprint, List<List<Edit>> chunks, Saved saved, View view, long nowMs) {
+    noteRecords(footprint, saved, view);
     notes.note(LAST_PLAN, saved, nowMs);
     if (Feature.GUARDED_CHANGES.isOnAt(view.level())
         && editsIn(chunks).anyMatch(Edit.PutEnrolment.class::isInstance)) {
@@ -60,9 +67,16 @@ record Overtaking(Answers notes) {
     }
   }
 
-  void noteEnrolment(Proposal.Enrol enrol, Saved saved, long nowMs) {
+  void noteEnrolment(Proposal.Enrol enrol, Saved saved, View view, long nowMs) {
+    noteRecords(Footprint.ofEnrolment(enrol.invitation().user()), saved, view);
     notes.note(LAST_ENROLMENT, saved, nowMs);
     notes.note(enrol.secret(), saved, nowMs);
+  }
+
+  private void noteRecords(Footprint footprint, Saved saved, View view) {
+    if (Feature.CONFLICTS_BY_RECORD.isOnAt(view.level())) {
+      recent.note(Math.max(lastPlan(), notes.savedAt(LAST_ENROLMENT)), saved.index(), footprint);
+    }
   }
 
   /** A lock is on a name, so a rename lifts it. */

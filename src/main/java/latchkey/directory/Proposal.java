@@ -79,13 +79,23 @@ public sealed interface Proposal {
       implements Proposal {}
 
   /**
-   * The change, unless another plan has edited the estate since the index that this one was made
-   * at. A plan leaves out what was already so, and would otherwise mix with the other.
+   * The change, unless another plan has named one of its records since the index that this one was
+   * made at. A plan leaves out what was already so, and would otherwise mix with the other.
    */
-  record ApplyPlan(long basis, ApplyEdits change) implements Proposal {}
+  record ApplyPlan(long basis, ApplyEdits change, @Since(5) Footprint footprint)
+      implements Proposal {
+    public ApplyPlan(long basis, ApplyEdits change) {
+      this(basis, change, Footprint.EVERYTHING);
+    }
+  }
 
   /** The same, for a bulk change. */
-  record SwitchOnPlan(long basis, SwitchOn change) implements Proposal {}
+  record SwitchOnPlan(long basis, SwitchOn change, @Since(5) Footprint footprint)
+      implements Proposal {
+    public SwitchOnPlan(long basis, SwitchOn change) {
+      this(basis, change, Footprint.EVERYTHING);
+    }
+  }
 
   /** Saves those that {@link LocalLockRules} allows, if there are any. Gives {@link Saved}. */
   @Since(3)

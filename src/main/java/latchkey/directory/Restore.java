@@ -203,7 +203,8 @@ public record Restore(
             .values()
             .filter(account -> ChangeRules.isUsableAdmin(account, late))
             .sorted(Comparator.comparing(account -> account.principal().name()))
-            .toList());
+            .toList(),
+        Optional.of(marks.locks().mapToLong(LateDenials::hashOf).sorted().toArray()));
   }
 
   private static long hashOf(Lineage.Origin move) {

@@ -62,6 +62,12 @@ final class SecretSteps {
                 : new NamedSpend(principal, MOVED, step));
   }
 
+  /** For a step that was spent with a secret which anybody may have by now. */
+  void spentByAny(long step) {
+    byNameOnly.merge(
+        "", new NamedSpend("", MOVED, step), (old, next) -> old.step() > step ? old : next);
+  }
+
   void forgetBefore(long step) {
     while (!bySecret.isEmpty() && bySecret.firstEntry().getValue().step() < step) {
       bySecret.pollFirstEntry();

@@ -197,7 +197,7 @@ public record View(
   }
 
   private Step step(Estate next, List<Mark> written, Map<Long, List<List<Edit>>> nextStaged) {
-    Marks after = marks.with(written, index + 1);
+    Marks after = marks.with(written, index + 1, level);
     after = Feature.COUNTED_SHELLS.isOnAt(level) ? after.withOwnersOf(written, index + 1) : after;
     return new Step(new View(index + 1, level, next, after, nextStaged), written);
   }

@@ -4,6 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import latchkey.wire.Feature;
+import latchkey.wire.Level;
+import latchkey.wire.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +22,42 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
    * What the marks on a principal, device or key add up to.
    *
    * @param revokedAt what it had before this index is dead
-   * @param lockedAt the index of its standing lock, or 0
+   * @param lockedAt the index of its newest standing lock, or 0
+   * @param olderLocks the others that stand, the oldest first
    */
-  public record Standing(String subjectId, long revokedAt, long lockedAt) {}
+  public record Standing(
+      String subjectId, long revokedAt, long lockedAt, @Since(5) List<Lock> olderLocks) {
+    /** One more takes the place of the newest. */
+    private static final int MAX_LOCKS = 32;
+
+    public Standing(String subjectId, long revokedAt, long lockedAt) {
+      this(subjectId, revokedAt, lockedAt, List.of());
+    }
+
+    /** The oldest comes first. */
+    public Stream<Lock> locks() {
+      return lockedAt == 0
+          ? Stream.empty()
+          : Stream.concat(
+              olderLocks.stream(), Stream.of(new Lock(Subject.ofId(subjectId), lockedAt)));
+    }
+
+    private Standing locked(long index, boolean keepsOthers) {
+      List<Lock> older =
+          keepsOthers
+              ? locks().filter(it -> it.index() != index).limit(MAX_LOCKS - 1).toList()
+              : List.of();
+      return new Standing(subjectId, Math.max(revokedAt, index), index, older);
+    }
+
+    private Standing unlocked(long index) {
+      List<Lock> left = locks().filter(it -> it.index() != index).toList();
+      return left.isEmpty()
+          ? new Standing(subjectId, revokedAt, 0)
+          : new Standing(
+              subjectId, revokedAt, left.getLast().index(), left.subList(0, left.size() - 1));
+    }
+  }
 
   /** A lock that stands, and the index that it was saved at. */
   public record Lock(Subject subject, long index) {}
@@ -44,13 +80,19 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
     return new Marks(horizon, table.done(), credentials);
   }
 
-  /** The index of the subject's standing lock, or 0. */
+  /** The index of the subject's newest standing lock, or 0. */
   public long lockOn(Subject subject) {
     Standing standing = standings.get(subject.id());
     return standing == null ? 0 : standing.lockedAt();
   }
 
-  /** Every standing lock, in no order. */
+  /** Those that stand beside it, the oldest first. */
+  public List<Lock> olderLocksOn(Subject subject) {
+    Standing standing = standings.get(subject.id());
+    return standing == null ? List.of() : standing.olderLocks();
+  }
+
+  /** The newest lock of each locked subject, in no order. */
   public Stream<Lock> locks() {
     return standings
         .values()
@@ -201,6 +243,10 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
   }
 
   public Marks with(List<Mark> marks, long index) {
+    return with(marks, index, Level.NEWEST);
+  }
+
+  public Marks with(List<Mark> marks, long index, int level) {
     var table = standings.edit();
     var revoked = new ArrayList<String>();
     for (Mark mark : marks) {
@@ -209,7 +255,7 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
       } else {
         String id = mark.subject().id();
         Standing old = Objects.requireNonNullElse(table.get(id), new Standing(id, 0, 0));
-        table.put(id, marked(old, mark, index));
+        table.put(id, marked(old, mark, index, level));
       }
       if (mark.kind().revokes() && mark.lock() != 0) {
         table.put(SETTLED + mark.lock(), new Standing(SETTLED + mark.lock(), index, 0));
@@ -252,14 +298,17 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
     return new Marks(later, table.done(), credentials.after(later));
   }
 
-  private static Standing marked(Standing old, Mark mark, long index) {
+  private static Standing marked(Standing old, Mark mark, long index, int level) {
     String id = old.subjectId();
     return switch (mark.kind()) {
       case REVOKE ->
           new Standing(
-              id, mark.subject().kind() == Subject.Kind.KEY ? FOR_GOOD : index, old.lockedAt());
-      case LOCK -> new Standing(id, Math.max(old.revokedAt(), index), index);
-      case UNLOCK -> old.lockedAt() == mark.lock() ? new Standing(id, old.revokedAt(), 0) : old;
+              id,
+              mark.subject().kind() == Subject.Kind.KEY ? FOR_GOOD : index,
+              old.lockedAt(),
+              old.olderLocks());
+      case LOCK -> old.locked(index, Feature.SEPARATE_LOCKS.isOnAt(level));
+      case UNLOCK -> old.unlocked(mark.lock());
       case LOGOUT -> throw new IllegalArgumentException("a sign-in has no standing");
     };
   }

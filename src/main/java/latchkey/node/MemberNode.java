@@ -6,10 +6,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import latchkey.config.DirectoryConfig;
 import latchkey.config.Endpoint;
 import latchkey.config.Init;
+import latchkey.config.SecretFile;
 import latchkey.config.StoreConfig;
 import latchkey.consensus.PromiseRecord;
 import latchkey.consensus.ReplicatedLog;
@@ -22,6 +24,7 @@ import latchkey.link.Identity;
 import latchkey.link.LinkListener;
 import latchkey.link.Service;
 import latchkey.model.Account;
+import latchkey.model.JobKey;
 import latchkey.model.Principal;
 import latchkey.store.PromiseInWitness;
 import latchkey.store.StoreMember;
@@ -59,8 +62,21 @@ public final class MemberNode {
               log,
               account,
               Level.NEWEST,
-              (witness, lines) -> recordLate(witness, lines, audit));
+              (witness, lines) -> recordLate(witness, lines, audit),
+              key ->
+                  CompletableFuture.supplyAsync(
+                      () -> keepKey(key, config.dataDir()), Thread::startVirtualThread));
         });
+  }
+
+  private static String keepKey(JobKey key, Path dataDir) {
+    Path file = dataDir.resolve(key.subject().principal() + ".key").toAbsolutePath();
+    try {
+      SecretFile.write(file, key.text() + "\n");
+      return file.toString();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** A restore runs elsewhere, and leaves its record for each member to keep at its first start. */
@@ -80,7 +96,7 @@ public final class MemberNode {
   /** They are in force already, so a log that cannot keep them must not stop the member. */
   private static void recordLate(String witness, List<String> lines, MemberAudit audit) {
     LOG.warn(
-        "{} knew more than the restore did, and made {} changes. See: latchkey audit --event restore",
+        "After a restore or an override, {} has {} things to report. See: latchkey audit --event restore",
         witness,
         lines.size());
     Thread.ofPlatform()

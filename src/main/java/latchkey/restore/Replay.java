@@ -54,7 +54,7 @@ public final class Replay {
         notes.add(
             "The audit log has changes that an earlier restore or override lost. What they denied is denied again.");
       }
-      mark(change.marks());
+      mark(change.marks(), change.isFromAnEarlierEra());
       change.enrolments().forEach(enrolment -> lockIfEnrolled(field(enrolment, "user")));
       change.edits().forEach(this::allowForSecrets);
       List<Recorded> edits =
@@ -84,7 +84,7 @@ public final class Replay {
   }
 
   /** The new era ends every credential, so only locks and the revocations of keys matter. */
-  private void mark(List<Map<String, String>> records) {
+  private void mark(List<Map<String, String>> records, boolean wereLost) {
     var marks = new ArrayList<Mark>();
     for (Map<String, String> record : records) {
       Subject subject = subjectOf(field(record, "subject")).orElse(null);
@@ -93,6 +93,11 @@ public final class Replay {
       }
       String kind = field(record, "kind");
       if (kind.equals("lock")) {
+        if (wereLost) {
+          notes.add(
+              subject.id()
+                  + " is locked, because an earlier restore or override may have lost that lock.");
+        }
         marks.add(new Mark(Mark.Kind.LOCK, subject, 0));
       } else if (kind.equals("revoke") && subject.kind() == Subject.Kind.KEY) {
         marks.add(Mark.revoke(subject));

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import latchkey.consensus.Done;
 import latchkey.directory.ChangeRules;
 import latchkey.directory.CodeLocks;
+import latchkey.directory.Footprint;
 import latchkey.directory.Locks;
 import latchkey.directory.Majority;
 import latchkey.directory.Proposal;
@@ -237,8 +238,9 @@ public final class Changes {
    * Encodes on the caller's thread.
    *
    * @param content a hash of the request as it came, which a retry repeats though its diff may not
-   * @param basis the index of the view that the edits were planned on. If another plan was saved
-   *     since, the result is {@link Refusal#CONFLICT}, and the request id stays unused
+   * @param basis the index of the view that the edits were planned on. If a plan that meets the
+   *     footprint was saved since, the result is {@link Refusal#CONFLICT}, and the request id stays
+   *     unused
    * @param records what the edits do, as the fields of audit records. The change is made only once
    *     they are kept
    */
@@ -247,6 +249,7 @@ public final class Changes {
       String requestId,
       Digest content,
       long basis,
+      Footprint footprint,
       List<Edit> edits,
       Iterator<List<String>> records,
       String source) {
@@ -261,7 +264,9 @@ public final class Changes {
               requestId,
               content,
               origin ->
-                  core.directory.checkMajority().thenCompose(_ -> prepare(origin, basis, chunks)),
+                  core.directory
+                      .checkMajority()
+                      .thenCompose(_ -> prepare(origin, basis, footprint, chunks)),
               origin ->
                   EditTrail.write(
                       core.loop,
@@ -480,10 +485,11 @@ public final class Changes {
   }
 
   private CompletableFuture<Proposal> prepare(
-      Proposal.Origin origin, long basis, List<List<Edit>> chunks) {
+      Proposal.Origin origin, long basis, Footprint footprint, List<List<Edit>> chunks) {
     if (chunks.size() == 1) {
       return completedFuture(
-          new Proposal.ApplyPlan(basis, new Proposal.ApplyEdits(origin, chunks.getFirst())));
+          new Proposal.ApplyPlan(
+              basis, new Proposal.ApplyEdits(origin, chunks.getFirst()), footprint));
     }
     long bulk = core.around.random().nextLong();
     CompletableFuture<Done> staged = completedFuture(Done.DONE);
@@ -492,7 +498,8 @@ public final class Changes {
       staged = staged.thenCompose(_ -> core.directory.propose(stage, Done.class));
     }
     Proposal switchOn =
-        new Proposal.SwitchOnPlan(basis, new Proposal.SwitchOn(origin, bulk, chunks.size()));
+        new Proposal.SwitchOnPlan(
+            basis, new Proposal.SwitchOn(origin, bulk, chunks.size()), footprint);
     return staged
         .exceptionallyCompose(failure -> unlessSavedBefore(switchOn, failure))
         .thenApply(_ -> switchOn);

@@ -9,12 +9,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import latchkey.directory.OwnMarks;
 import latchkey.directory.Proposal;
 import latchkey.directory.Resolved;
 import latchkey.directory.Saved;
 import latchkey.feed.View;
 import latchkey.model.Digest;
 import latchkey.model.Mark;
+import latchkey.model.Marks;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.SignIn;
@@ -38,8 +40,17 @@ public final class Marking {
     }
   }
 
-  /** {@code members} are those of the groups that were named. */
-  public record Marked(Saved saved, List<Subject> members) {}
+  /**
+   * What a request came to.
+   *
+   * @param members those of the groups that were named
+   * @param widened it revoked its whole author, who was past the bound of {@link OwnMarks}
+   */
+  public record Marked(Saved saved, List<Subject> members, boolean widened) {}
+
+  public static final String WIDENED =
+      "A principal may revoke %d of its own credentials in a day. This request was past that, so it revoked them all. Sign in again."
+          .formatted(OwnMarks.MOST_IN_A_DAY);
 
   private final Core core;
   private final SignIns signIns;
@@ -73,17 +84,38 @@ public final class Marking {
                 }
               }
               Retry retry = retryOf(asked);
+              long knownIndex = core.view().index();
               return changes
                   .mark(credential, requestId, retry, marks, reasons, source, arrival)
                   .exceptionallyCompose(failure -> namingAllUnknown(failure, marks, arrival))
-                  .thenApply(
-                      saved ->
-                          new Marked(
-                              saved,
-                              members.stream()
-                                  .filter(it -> retry.mayHaveHit(saved, it, core.view()))
-                                  .toList()));
+                  .thenCompose(
+                      saved -> {
+                        List<Subject> hit =
+                            members.stream()
+                                .filter(it -> retry.mayHaveHit(saved, it, core.view()))
+                                .toList();
+                        return auditIfWidened(credential, requestId, marks, saved, knownIndex)
+                            .thenApply(widened -> new Marked(saved, hit, widened));
+                      });
             });
+  }
+
+  private CompletableFuture<Boolean> auditIfWidened(
+      String credential, String requestId, List<Mark> marks, Saved saved, long knownIndex) {
+    SignIn by = core.signInOf(credential);
+    Subject author = Subject.principal(by.principal());
+    Marks.Standing standing = core.view().marks().standings().get(author.id());
+    if (standing == null
+        || standing.revokedAt() != saved.index()
+        || !OwnMarks.areBounded(by, marks, core.view())) {
+      return completedFuture(false);
+    }
+    // A retry's author is dead, and must not be able to fill the log.
+    return saved.index() <= knownIndex
+        ? completedFuture(true)
+        : new MarkRecord("revoke", author, WIDENED, by.subject().id(), requestId)
+            .write(core, Stake.RESCUE, saved.index(), 0)
+            .thenApply(_ -> true);
   }
 
   /** A retry repeats the names of its groups, whatever has become of their members. */

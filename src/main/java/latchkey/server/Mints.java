@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
+import latchkey.feed.Eras;
 import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Layout;
@@ -123,6 +124,12 @@ public final class Mints {
       Device device = view.estate().devices().get(deviceName);
       if (refusal != null || device == null) {
         throw new Refused(refusal != null ? refusal : Refusal.NO_ROLE);
+      }
+      if (Eras.of(signIn.epoch()) > Eras.of(view.index())) {
+        // The token would die as soon as that era got here.
+        throw new Refused(
+            Refusal.NO_LEASE,
+            "This sign-in is from after a restore that this region has yet to hear of. Try again, or sign in here with a job's key.");
       }
       Layout.Shard home = core.around.layout().homeOf(device);
       long leftMs = Math.min(TIMEOUT_MS, latestMs - core.loop.monotonicMs());

@@ -132,6 +132,23 @@ public enum Feature {
    */
   AUDIT_JOURNAL(5),
 
+  /**
+   * A commit from level 1 doubts only the codes that were spent before the estate's last change.
+   */
+  DATED_SPENDS(5),
+
+  /** A second lock on a subject stands beside the first, and each is released on its own. */
+  SEPARATE_LOCKS(5),
+
+  /** Two changes of the estate conflict only if they are about the same record. */
+  CONFLICTS_BY_RECORD(5),
+
+  /** Past a bound, a principal's marks on its own credentials become one on the principal. */
+  BOUNDED_OWN_MARKS(5),
+
+  /** After a restore or an override that leaves no admin, the directory adds one. */
+  RESCUED_ADMINS(5),
+
   /** A revocation retires every login name that it may hit, and no shard counts shells. */
   LOGIN_NAMES(5);
 

@@ -1,6 +1,7 @@
 package latchkey.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -19,8 +20,8 @@ import latchkey.model.Enrolment;
 import latchkey.model.JobKey;
 import latchkey.model.Mark;
 import latchkey.model.Principal;
+import latchkey.model.Refused;
 import latchkey.model.Subject;
-import latchkey.testing.KnownIssue;
 import latchkey.wire.Bytes;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
@@ -267,20 +268,18 @@ class LateAdminsTest {
   }
 
   /** The marks are the same as if an operator had revoked that key to shut the job out. */
-  @KnownIssue
   @Test
-  void anAdminRemainsThoughAnEarlierWitnessRevokedItsKey() throws IOException {
+  void anAdminIsAddedIfAnEarlierWitnessRevokedTheLastOnesKey() throws IOException {
     overrideWith(job("first", 1), job("second", 2));
     handOver(lose(job("first", 3)));
 
     handOver(lose(new Edit.RemovePrincipal("second")));
 
-    assertThat(admins()).isNotEmpty();
+    assertOneAdminCanBeAdded();
   }
 
-  @KnownIssue
   @Test
-  void anAdminRemainsThoughItsUnlockWasLost() throws IOException {
+  void orIfTheLastOnesUnlockWasLost() throws IOException {
     state
         .mirror()
         .step(new Delta.Marked(List.of(new Mark(Mark.Kind.LOCK, Subject.principal("ann"), 0))));
@@ -289,7 +288,27 @@ class LateAdminsTest {
 
     handOver(lose(new Edit.RemovePrincipal("first")));
 
-    assertThat(admins()).isNotEmpty();
+    assertOneAdminCanBeAdded();
+  }
+
+  @Test
+  void aLockWhoseUnlockWasLostIsNamed() throws IOException {
+    state.mirror().step(lockOfKey("second", 2));
+    state.mirror().step(lockOfKey("third", 3));
+    overrideWith(job("first", 1), job("second", 2), job("third", 3));
+    lost.step(new Delta.Marked(List.of(new Mark(Mark.Kind.UNLOCK, Subject.key("second", 2), 1))));
+
+    assertThat(handOver(lost.view()))
+        .singleElement()
+        .asString()
+        .startsWith("keep the lock on " + Subject.key("second", 2).id());
+  }
+
+  private void assertOneAdminCanBeAdded() {
+    state.apply(new DirectoryCommand.Rescue(job("rescue", 8)));
+    assertThatThrownBy(() -> state.apply(new DirectoryCommand.Rescue(job("another", 9))))
+        .isInstanceOf(Refused.class);
+    assertThat(admins()).containsExactly(job("rescue", 8));
   }
 
   private void overrideWith(Account... admins) {

@@ -27,6 +27,7 @@ import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.model.Totp;
 import latchkey.wire.Bytes;
+import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -124,6 +125,35 @@ class MovedSecretsTest {
 
     assertThat(signsIn("bob", SECOND, STEP)).isTrue();
     assertThat(signsIn("alice", FIRST, STEP)).isFalse();
+  }
+
+  @Test
+  void norIfTheEstateWasChangedJustBeforeTheRevokedEngineerSignedIn() throws IOException {
+    start(1);
+    apply(engineer("bob", SECOND));
+    assertThat(signsIn("alice", FIRST, STEP)).isTrue();
+    var revocation = List.of(Mark.revoke(Subject.principal("alice")));
+    assertThat(succeeds(new Proposal.WriteMarks(origin(), revocation))).isTrue();
+    assertThat(signsIn("alice", FIRST, STEP + 1)).isTrue();
+
+    state.apply(new DirectoryCommand.Raise(Level.NEWEST));
+    restart();
+
+    assertThat(signsIn("bob", SECOND, STEP)).isTrue();
+    assertThat(signsIn("alice", FIRST, STEP + 1)).isFalse();
+  }
+
+  @Test
+  void aLaterSignInLeavesTheStepOfAFormerSecretSpent() {
+    start(1);
+    assertThat(signsIn("alice", FIRST, STEP)).isTrue();
+    apply(engineer("alice", SECOND), engineer("bob", FIRST));
+    assertThat(signsIn("alice", SECOND, STEP + 1)).isTrue();
+
+    state.apply(new DirectoryCommand.Raise(Level.NEWEST));
+
+    assertThat(signsIn("bob", FIRST, STEP)).isFalse();
+    assertThat(signsIn("bob", FIRST, STEP + 1)).isTrue();
   }
 
   private void start(int level) {

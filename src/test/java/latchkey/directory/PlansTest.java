@@ -10,6 +10,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import latchkey.model.Account;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
@@ -25,10 +26,12 @@ import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Two plans made on one estate never both take effect. */
+/** Two plans made on one estate both take effect only if they are about different records. */
 class PlansTest {
   private static final SignIn ADMIN = new SignIn("admin", 1, 1, 1, Long.MAX_VALUE);
   private static final long BASIS = 1;
+  private static final String[] MANY =
+      IntStream.range(0, 1000).mapToObj(n -> "r" + n).toArray(String[]::new);
 
   private DirectoryState state = new DirectoryState();
 
@@ -74,6 +77,52 @@ class PlansTest {
     assertOvertaken(plan("small", BASIS));
   }
 
+  @Test
+  void plansThatNameDifferentRecordsPassEachOther() throws IOException {
+    decide(planNaming("a", "a", "unchanged"));
+    restart();
+
+    assertThat(decide(planNaming("b", "b"))).isInstanceOf(Saved.class);
+    assertOvertaken(planNaming("c", "c", "a"));
+    assertOvertaken(planNaming("unchanged", "unchanged"));
+    assertOvertaken(plan("of-everything", BASIS));
+  }
+
+  @Test
+  void smallPlansOvertakeALargeOneOnlyWhereItEditsTheirRecords() {
+    decide(planNaming("a", "a", "unchanged"));
+
+    assertOvertaken(planNaming("unchanged", MANY));
+    assertThat(decide(planNaming("large", MANY))).isInstanceOf(Saved.class);
+    assertOvertaken(planNaming("small", "small"));
+    assertOvertaken(planNaming("another-large", MANY));
+  }
+
+  @Test
+  void aPlanFromBeforeAllThatIsRememberedIsOvertaken() {
+    for (int i = 0; i < 250; i++) {
+      String name = "r" + i;
+      decide(
+          planNaming(
+              name,
+              IntStream.range(0, 250).mapToObj(n -> name + '-' + n).toArray(String[]::new),
+              state.mirror().index()));
+    }
+
+    assertOvertaken(planNaming("old", "old"));
+  }
+
+  private static Proposal planNaming(String edited, String... named) {
+    return planNaming(edited, named, BASIS);
+  }
+
+  private static Proposal planNaming(String edited, String[] named, long basis) {
+    var footprint =
+        new Footprint(Footprint.Named.all(Footprint.Kind.ROLE, List.of(named)).toList());
+    return new Proposal.ApplyPlan(
+        basis, new Proposal.ApplyEdits(origin(edited), role(edited)), footprint);
+  }
+
   private void assertOvertaken(Proposal plan) {
     assertThatExceptionOfType(Refused.class)
         .isThrownBy(() -> decide(plan))
@@ -86,7 +135,7 @@ class PlansTest {
     state = new DirectoryState();
     state.restore(
         new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())),
-        state.snapshotVersion(state.level()));
+        state.snapshotVersion(Level.NEWEST));
   }
 
   private Object decide(Proposal proposal) {

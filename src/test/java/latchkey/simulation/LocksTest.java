@@ -25,6 +25,7 @@ import latchkey.model.Marks;
 import latchkey.model.Refusal;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
+import latchkey.simulation.world.Desk;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.World;
 
@@ -56,6 +57,7 @@ class LocksTest {
     long older = west.lock(JOB);
     west.lock(JOB);
 
+    assertThat(west.unlock(JOB, older)).isEqualTo(SAVED);
     assertThat(west.unlock(JOB, older)).isEqualTo(CONFLICT);
 
     assertThat(west.trySignIn(BACKUP)).isEqualTo(LOCKED);
@@ -135,5 +137,22 @@ class LocksTest {
     assertThat(west.trySignIn(BACKUP)).isEqualTo(LOCKED);
     assertThat(west.trySignIn(DEPLOY)).isEqualTo(REVOKED);
     assertThat(west.logIn(ALICE, ROUTER).run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void eachLockIsListedAndReleasedOnItsOwn(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    long first = west.lock(JOB);
+    long second = west.lock(JOB);
+    long third = west.lock(JOB);
+    assertThat(west.revoke(BACKUP)).isEqualTo(SAVED);
+
+    assertThat(west.unlock(JOB, third)).isEqualTo(SAVED);
+    assertThat(new Desk(west.server()).locksOn(JOB).standing()).containsExactly(first, second);
+    assertThat(west.trySignIn(BACKUP)).isEqualTo(LOCKED);
+
+    assertThat(west.unlock(JOB, 0)).isEqualTo(SAVED);
+    assertThat(west.logIn(BACKUP, ROUTER).run("show version")).isEqualTo(PERMITTED);
   }
 }

@@ -45,6 +45,7 @@ import latchkey.model.Mark;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
+import latchkey.model.Refusal;
 import latchkey.model.Role;
 import latchkey.model.Settings;
 import latchkey.model.SignIn;
@@ -226,8 +227,7 @@ class LostDirectoryTest {
     awaitNewEra(world, backup, WEST.others());
     world.runFor(ofSeconds(90));
 
-    assertThat(west.tryMint(east.signIn(ALICE), ROUTER)).isEqualTo(NO_LEASE);
-    assertThat(west.logIn(east.signIn(BOB), ROUTER).run("show version")).isEqualTo(PERMITTED);
+    assertOnlyAliceIsDoubted(west, east);
   }
 
   @InWorlds
@@ -254,12 +254,10 @@ class LostDirectoryTest {
     awaitNewEra(world, backup, WEST.others());
     world.runFor(ofSeconds(90));
 
-    assertThat(west.tryMint(east.signIn(ALICE), ROUTER)).isEqualTo(NO_LEASE);
-    assertThat(west.logIn(east.signIn(BOB), ROUTER).run("show version")).isEqualTo(PERMITTED);
+    assertOnlyAliceIsDoubted(west, east);
   }
 
-  /** The token has an index of the old era, which ends just after the login. */
-  @KnownIssue
+  /** The token would have an index of the old era, which ends just after the login. */
   @InWorlds
   void aHealedRegionRefusesANewSignInsMintOrPermitsItsShell(long seed) {
     var world = World.threeRegions(seed);
@@ -840,6 +838,17 @@ class LostDirectoryTest {
     shards(world).forEach(shard -> shard.forEach(Node::start));
     awaitNewEra(world, backup, Region.ALL);
     return shell;
+  }
+
+  /** Nobody gets a token with a sign-in of the new era, but a job can sign in at the cut region. */
+  private static void assertOnlyAliceIsDoubted(Client cut, Client restored) {
+    var alice = restored.signIn(ALICE);
+    var bob = restored.signIn(BOB);
+
+    assertThat(cut.server().view().againstUse(alice.signIn(), 0)).isEqualTo(Refusal.NO_LEASE);
+    assertThat(cut.server().view().againstUse(bob.signIn(), 0)).isNull();
+    assertThat(List.of(alice, bob)).allMatch(it -> cut.tryMint(it, ROUTER) == NO_LEASE);
+    assertThat(cut.logIn(MONITOR, ROUTER).run("show version")).isEqualTo(PERMITTED);
   }
 
   private static Device switchIn(Region region) {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import latchkey.directory.OwnMarks;
 import latchkey.model.Edit;
 import latchkey.model.Mark;
 import latchkey.model.Marks;
@@ -28,9 +29,9 @@ import latchkey.server.Marking;
 import latchkey.server.SignIns.SignedIn;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Desk;
+import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.World;
-import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Requests for marks that name groups or keys, and their retries. */
@@ -147,7 +148,6 @@ class MarkingTest {
   }
 
   @Test
-  @KnownIssue
   void aJobCannotGoOnMarkingTokensThatNeverExisted() {
     var own = new Desk(west.server(), west.signIn(BACKUP).credential(), new Log());
     List<Subject> madeUp =
@@ -165,7 +165,26 @@ class MarkingTest {
     Marks marks = west.server().view().marks();
     assertThat(madeUp.stream().filter(it -> marks.namesToken(it.id())).count())
         .as("marks in force")
-        .isLessThan(madeUp.size());
+        .isEqualTo(OwnMarks.MOST_IN_A_DAY);
+
+    var real = west.signIn(BACKUP);
+    var shell = west.logIn(real, Population.ROUTER);
+    var later = new Desk(west.server(), west.signIn(BACKUP).credential(), new Log());
+    var ending = west.signIn(BACKUP);
+    assertThat(
+            new Desk(west.server(), ending.credential(), new Log())
+                .mark("itself", Mark.Kind.REVOKE, new Target.One(ending.signIn().subject()))
+                .awaitYes()
+                .widened())
+        .isFalse();
+    assertThat(shell.run("show version")).isEqualTo(Outcome.PERMITTED);
+    assertThat(
+            later
+                .mark("real", Mark.Kind.REVOKE, new Target.One(real.signIn().subject()))
+                .awaitYes()
+                .widened())
+        .isTrue();
+    assertThat(shell.run("show version")).isEqualTo(Outcome.REVOKED);
   }
 
   private static World atTheFirstLevel() {

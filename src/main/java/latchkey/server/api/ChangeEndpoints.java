@@ -21,7 +21,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import latchkey.api.ChangeReply;
 import latchkey.api.ChangesRequest;
 import latchkey.api.Diff;
@@ -30,6 +29,7 @@ import latchkey.api.Outcome;
 import latchkey.api.ResealRequest;
 import latchkey.api.SubjectKind;
 import latchkey.directory.ChangeRules;
+import latchkey.directory.Footprint;
 import latchkey.directory.Locks;
 import latchkey.feed.View;
 import latchkey.model.Authority;
@@ -73,7 +73,8 @@ final class ChangeEndpoints implements AutoCloseable {
   /** What a change is planned on, and who may make it. */
   private record Ground(Changes.Basis basis, Authority authority, LocalLocking.Listing local) {}
 
-  private record Planned(List<Edit> edits, Diff diff, Iterator<List<String>> auditRecords) {}
+  private record Planned(
+      List<Edit> edits, Footprint footprint, Diff diff, Iterator<List<String>> auditRecords) {}
 
   private final Broker broker;
   private final ExecutorService markWorker = worker("api-marks", 4096);
@@ -181,7 +182,7 @@ final class ChangeEndpoints implements AutoCloseable {
                   authority.meets(Need.READ)
                       ? plan.diff(view.marks())
                       : plan.diffWithoutPolicy(view.marks());
-              return new Planned(plan.edits(), diff, plan.auditRecords());
+              return new Planned(plan.edits(), plan.footprint(), diff, plan.auditRecords());
             }));
   }
 
@@ -191,7 +192,13 @@ final class ChangeEndpoints implements AutoCloseable {
     warnings.addFirst(
         "An earlier attempt saved this change, so the diff shows only what differs now. The audit log has its edits.");
     return new Diff(
-        diff.added(), diff.changed(), diff.removed(), diff.unchanged(), diff.entries(), warnings);
+        diff.added(),
+        diff.changed(),
+        diff.removed(),
+        diff.unchanged(),
+        diff.entries(),
+        warnings,
+        diff.revoked());
   }
 
   private CompletableFuture<ChangeReply> reseal(Call call) {
@@ -207,6 +214,7 @@ final class ChangeEndpoints implements AutoCloseable {
               var plan = Resealing.of(view.estate(), broker.keyring());
               return new Planned(
                   plan.edits(),
+                  Footprint.EVERYTHING,
                   new Diff(0, plan.edits().size(), 0, plan.unchanged(), List.of(), List.of()),
                   Collections.emptyIterator());
             }));
@@ -302,6 +310,7 @@ final class ChangeEndpoints implements AutoCloseable {
             editing.requestId(),
             editing.content(),
             basis.index(),
+            basis.isLate() ? Footprint.EVERYTHING : plan.footprint(),
             plan.edits(),
             plan.auditRecords(),
             call.source())
@@ -356,7 +365,7 @@ final class ChangeEndpoints implements AutoCloseable {
     return broker
         .changes()
         .locksOn(subject)
-        .thenApply(locks -> seesAll ? locks : new Locks(locks.byOperator(), 0))
+        .thenApply(locks -> seesAll ? locks : locks.ofOperators())
         .thenCombineAsync(
             broker.localLocking().everywhere(),
             (locks, local) -> reply(subject, locks, local),
@@ -374,11 +383,13 @@ final class ChangeEndpoints implements AutoCloseable {
   }
 
   private static Reply reply(Subject subject, Locks locks, LocalLocking.Listing local) {
-    var both =
-        Stream.of(
-            new LocksReply.Lock(locks.byOperator(), LocksReply.BY_OPERATOR),
-            new LocksReply.Lock(locks.byWrongCodes(), LocksReply.BY_WRONG_CODES));
-    var all = new ArrayList<>(both.filter(lock -> lock.index() != 0).toList());
+    var all = new ArrayList<LocksReply.Lock>();
+    for (long index : locks.ofOperators().standing()) {
+      all.add(new LocksReply.Lock(index, LocksReply.BY_OPERATOR));
+    }
+    if (locks.byWrongCodes() != 0) {
+      all.add(new LocksReply.Lock(locks.byWrongCodes(), LocksReply.BY_WRONG_CODES));
+    }
     local
         .byRegion()
         .forEach(

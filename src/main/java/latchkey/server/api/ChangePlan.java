@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -19,6 +20,7 @@ import latchkey.api.DeviceSpec;
 import latchkey.api.Diff;
 import latchkey.api.RecordKind;
 import latchkey.api.Removals;
+import latchkey.directory.Footprint;
 import latchkey.model.Account;
 import latchkey.model.CodeSecrets;
 import latchkey.model.Device;
@@ -36,6 +38,7 @@ import latchkey.model.Rights;
 import latchkey.model.Role;
 import latchkey.model.Subject;
 import latchkey.wire.Bytes;
+import org.jspecify.annotations.Nullable;
 
 /** The edits that a request asks for, checked against an estate, and the difference they make. */
 final class ChangePlan {
@@ -56,12 +59,14 @@ final class ChangePlan {
   /** For each kind, the names that the request speaks of, with the pointer to where it does. */
   private final Map<RecordKind, Map<String, String>> named = new EnumMap<>(RecordKind.class);
 
+  private final Set<RecordKind> prunedKinds = EnumSet.noneOf(RecordKind.class);
   private final Map<Prefix, String> addresses = new HashMap<>();
   private final PlatformPlan platforms;
   private final SecretWarnings warnings;
   private final List<String> removalWarnings = new ArrayList<>();
   private final List<String> absent = new ArrayList<>();
   private final Estate after;
+  private final List<String> revoked;
   private final Differences differences;
   private long givenSteps;
 
@@ -98,7 +103,9 @@ final class ChangePlan {
     var editor = new EstateEditor(before);
     edits.forEach(editor::apply);
     after = editor.done();
+    revoked = editor.ended().stream().map(Subject::id).distinct().toList();
     platforms.checkRolesOf(after);
+    PolicyWarnings.checkNetconf(before, after);
     checkPolicySize();
     checkCodeSecrets(request, specs);
     differences = new Differences(before, after, kind -> names(kind).keySet());
@@ -107,6 +114,27 @@ final class ChangePlan {
   /** Only those that change something, so the estate must have been the latest. */
   List<Edit> edits() {
     return edits;
+  }
+
+  /** The edit of a platform bears on the checks of devices and roles too. */
+  Footprint footprint() {
+    if (edits.stream()
+        .anyMatch(it -> it instanceof Edit.PutPlatform || it instanceof Edit.RemovePlatform)) {
+      return Footprint.EVERYTHING;
+    }
+    var records = new ArrayList<Footprint.Named>();
+    for (RecordKind kind : EnumSet.complementOf(EnumSet.of(RecordKind.PLATFORM))) {
+      var same = Footprint.Kind.valueOf(kind.name());
+      if (prunedKinds.contains(kind)) {
+        records.add(Footprint.Named.many(same));
+      } else {
+        Footprint.Named.all(same, names(kind).keySet()).forEach(records::add);
+      }
+    }
+    if (edits.stream().anyMatch(Edit.PutEnrolment.class::isInstance)) {
+      records.add(Footprint.Named.CODE_SECRETS);
+    }
+    return new Footprint(records);
   }
 
   Estate after() {
@@ -138,7 +166,7 @@ final class ChangePlan {
     all.addAll(NameWarnings.in(after, edits));
     all.addAll(policyWarnings);
     all.addAll(removalWarnings);
-    return differences.diff(all);
+    return differences.diff(all, revoked);
   }
 
   /** What the edits do to each record, for the audit log. */
@@ -185,7 +213,11 @@ final class ChangePlan {
         request.devices(),
         (spec, at) -> {
           Device device =
-              specs.device(spec, platforms, storedSecrets(spec, given), request.newDeviceSecret());
+              specs.device(
+                  DeviceMerge.of(spec, storedRecord(spec, given)),
+                  platforms,
+                  storedSecrets(spec, given),
+                  request.newDeviceSecret());
           put(device, at);
           warnings.note(device, spec.changeSecretBy());
         });
@@ -213,6 +245,19 @@ final class ChangePlan {
                 .formatted(Subject.key(job, old.serial()).id()));
       }
     }
+  }
+
+  /** The device of this name, or else the one that is being renamed to it. */
+  private @Nullable Device storedRecord(DeviceSpec spec, Set<String> given) {
+    Device stored = before.devices().get(Names.fold(Specs.required(spec.name(), "name")));
+    if (stored != null) {
+      return stored;
+    }
+    Prefix prefix = Specs.prefix(Specs.required(spec.address(), "address"));
+    Device there = before.deviceAt(prefix);
+    return there != null && there.addresses().contains(prefix) && !given.contains(there.name())
+        ? there
+        : null;
   }
 
   /** A new name at the address of a device that the request no longer names is a rename. */
@@ -251,8 +296,8 @@ final class ChangePlan {
     if (givenSteps > MAX_POLICY_STEPS) {
       throw policyTooLarge();
     }
-    Rights.check(role);
     role.rules().forEach(rule -> Specs.checkCanMatch(rule.pattern()));
+    Rights.check(role);
     edits.add(new Edit.PutRole(role));
   }
 
@@ -366,6 +411,7 @@ final class ChangePlan {
     if (names(kind).values().stream().allMatch(at -> at.startsWith("/remove"))) {
       throw Refused.invalid("No " + list + " are given, so pruning would remove them all.");
     }
+    prunedKinds.add(kind);
     Stream<String> stored =
         switch (kind) {
           case PRINCIPAL -> before.accounts().values().map(account -> account.principal().name());

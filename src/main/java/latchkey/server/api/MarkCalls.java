@@ -58,7 +58,7 @@ record MarkCalls(Broker broker, Executor worker) {
   private static ChangeReply saved(Marking.Marked marked, List<String> silent) {
     String detail =
         silent.isEmpty()
-            ? null
+            ? (marked.widened() ? Marking.WIDENED : null)
             : "There is no answer from %s, so any local lock there still stands."
                 .formatted(String.join(" and ", silent));
     return new ChangeReply(

@@ -150,7 +150,11 @@ final class Rows {
     standings
         .after(after, marks.standings(), standing -> standing.lockedAt() != 0)
         .limit(most)
-        .forEach(it -> add(locks, it.subjectId(), it.lockedAt(), LocksReply.BY_OPERATOR));
+        .forEach(
+            it ->
+                it.locks()
+                    .forEach(
+                        lock -> add(locks, it.subjectId(), lock.index(), LocksReply.BY_OPERATOR)));
     for (CodeLocks.Lock lock : byWrongCodes.locks()) {
       add(
           locks,

@@ -282,13 +282,14 @@ class EstateFilesTest {
             """)
                 .devices())
         .containsExactly(
-            merging(DeviceSpec.of(
-                "r1",
-                "192.0.2.1",
-                "ios",
-                "west",
-                List.of("pci-scope", "gold", "role-core-router", "site-sao-paulo-1"),
-                null)));
+            merging(
+                DeviceSpec.of(
+                    "r1",
+                    "192.0.2.1",
+                    "ios",
+                    "west",
+                    List.of("pci-scope", "gold", "role-core-router", "site-sao-paulo-1"),
+                    null)));
   }
 
   @Test
@@ -473,6 +474,20 @@ class EstateFilesTest {
   }
 
   private static DeviceSpec merging(DeviceSpec it) {
-    return new DeviceSpec(it.name(), it.address(), it.platform(), it.region(), it.groups(), it.secret(), null, null, null, null, null, null, true, null);
+    return new DeviceSpec(
+        it.name(),
+        it.address(),
+        it.platform(),
+        it.region(),
+        it.groups(),
+        it.secret(),
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        true,
+        null);
   }
 }

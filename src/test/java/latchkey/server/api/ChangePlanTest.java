@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,6 +28,8 @@ import latchkey.api.ExplainReply;
 import latchkey.api.Json;
 import latchkey.api.Problem.Flaw;
 import latchkey.api.RecordKind;
+import latchkey.api.files.EstateFiles;
+import latchkey.api.files.Import;
 import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Edit;
@@ -42,6 +47,7 @@ import latchkey.wire.Bytes;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.core.JacksonException;
 
 class ChangePlanTest {
@@ -595,6 +601,71 @@ class ChangePlanTest {
         .hasMessageContaining("Another engineer has this code secret");
   }
 
+  @Test
+  void aTableChangesOnlyWhatItHasColumnsFor(@TempDir Path dir) throws IOException {
+    String more =
+        "'s', 'no_fallback': true, 'disconnect_port': 3799, 'groups': ['core'], 'require_message_authenticator': false, 'other_addresses': ['192.0.2.9']";
+    apply("'devices': [%s]", R1.replace("'s'", more));
+
+    assertThat(sync(dir, "name,address", "r1,192.0.2.1").unchanged()).isOne();
+    assertThat(sync(dir, "Name,IP Address,Platform", "r1,192.0.2.1/24,ios").unchanged()).isOne();
+    sync(dir, "name,address", "renamed,192.0.2.1");
+    assertThat(
+            sync(
+                    dir,
+                    "name,address,no_fallback,disconnect_port,groups,require_message_authenticator,other_addresses",
+                    "renamed,192.0.2.1,,,,,")
+                .entries()
+                .getFirst()
+                .fields())
+        .as("what a rename kept, and empty cells reset")
+        .containsExactlyInAnyOrder(
+            "no_fallback",
+            "disconnect_port",
+            "groups",
+            "require_message_authenticator",
+            "other_addresses");
+  }
+
+  @Test
+  void anExportReplacesOnlyTheGroupsThatItsColumnsGive(@TempDir Path dir) throws IOException {
+    apply("'devices': [%s]", R1.replace("'s'", "'s', 'groups': ['pci', 'role-edge', 'site-a']"));
+
+    sync(dir, "Name,IP Address,Platform,Role", "r1,192.0.2.1/24,ios,Core");
+    assertThat(estate.devices().get("r1").groups()).containsOnly("pci", "role-core", "site-a");
+    sync(dir, "Name,IP Address,Platform,Tags", "r1,192.0.2.1/24,ios,lab");
+    assertThat(estate.devices().get("r1").groups()).containsOnly("lab", "role-core", "site-a");
+  }
+
+  @Test
+  void aDiffNamesWhatItsChangeRevokes() {
+    String secret = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567";
+    assertThat(
+            apply("'devices': [%s, %s], 'principals': [%s]", R1, R2, engineer("a", secret))
+                .revoked())
+        .isNull();
+
+    assertThat(
+            apply(
+                    "'devices': [%s], 'principals': [%s], 'prune': ['devices']",
+                    R1.replace("ios", "eos"), engineer("a", secret.replace('A', 'B')))
+                .revoked())
+        .containsExactlyInAnyOrder("device:r1", "device:r2", "principal:a");
+  }
+
+  @Test
+  void aRoleThatNetconfWouldLetChangeJunosIsRefusedOnceItReachesOne() {
+    String role =
+        "'roles': [{'name': 'r', 'privilege': 1, 'rules': [{'permit': 'netconf|show .*'}%s]}]";
+    String junos = "'devices': [%s]".formatted(R1.replace("ios", "junos"));
+    apply(role, "");
+    assertThatThrownBy(() -> apply("%s", junos)).hasMessageContaining("NETCONF");
+
+    apply(role, ", {'permit': '(set|delete) interfaces .*'}");
+    apply("%s", junos);
+    assertThatThrownBy(() -> apply(role, "")).hasMessageContaining("NETCONF");
+  }
+
   private static String engineer(String name, String codeSecret) {
     return "{'name': '%s', 'kind': 'engineer', 'password_hash': '%s', 'totp_secret': '%s'}"
         .formatted(name, Passwords.DECOY, codeSecret);
@@ -608,8 +679,18 @@ class ChangePlanTest {
   @SuppressWarnings("AnnotateFormatMethod")
   private Diff apply(String fields, Object... values) {
     String json = ("{" + fields.formatted(values) + "}").replace('\'', '"');
-    ChangesRequest request =
-        Json.readRequest(new ByteArrayInputStream(json.getBytes(UTF_8)), ChangesRequest.class);
+    return apply(
+        Json.readRequest(new ByteArrayInputStream(json.getBytes(UTF_8)), ChangesRequest.class));
+  }
+
+  private Diff sync(Path dir, String... rows) throws IOException {
+    var files =
+        EstateFiles.read(List.of(Files.write(dir.resolve("a.csv"), List.of(rows))), Import.PLAIN);
+    assertThat(files.errors()).isEmpty();
+    return apply(files.request("id", false, List.of("devices"), false, null));
+  }
+
+  private Diff apply(ChangesRequest request) {
     var plan =
         new ChangePlan(request, estate, new Specs(keyring, LAYOUT, shortestSecret, level), TODAY);
     var editor = new EstateEditor(estate);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import latchkey.directory.Footprint;
 import latchkey.directory.Saved;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
@@ -87,7 +88,15 @@ public final class Change {
       Digest content = Digest.of(requestId);
       return broker
           .changes()
-          .apply(credential, requestId, content, Long.MAX_VALUE, edits, records.iterator(), "desk");
+          .apply(
+              credential,
+              requestId,
+              content,
+              Long.MAX_VALUE,
+              Footprint.EVERYTHING,
+              edits,
+              records.iterator(),
+              "desk");
     }
     List<String> reasons = Collections.nCopies(marks.size(), "");
     return broker.changes().mark(credential, requestId, marks, reasons, "desk", arrival);

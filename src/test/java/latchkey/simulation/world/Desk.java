@@ -3,6 +3,7 @@ package latchkey.simulation.world;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
+import latchkey.directory.Footprint;
 import latchkey.directory.Locks;
 import latchkey.directory.Saved;
 import latchkey.model.Digest;
@@ -41,6 +42,7 @@ public record Desk(Server server, String credential, Audit audit) {
                     requestId,
                     Digest.of(requestId),
                     basis,
+                    Footprint.EVERYTHING,
                     List.of(edits),
                     Collections.emptyIterator(),
                     "desk"),

@@ -20,6 +20,7 @@ import latchkey.directory.Saved;
 import latchkey.link.Identity;
 import latchkey.link.Link;
 import latchkey.model.Digest;
+import latchkey.model.JobKey;
 import latchkey.model.Layout;
 import latchkey.model.Mark;
 import latchkey.model.SignIn;
@@ -39,6 +40,10 @@ public final class Member extends Node {
 
   private final List<String> overrides = new ArrayList<>();
   private final List<String> lateDenials = new ArrayList<>();
+
+  /** The keys of the admins that it has added. */
+  public final List<JobKey> rescueKeys = new ArrayList<>();
+
   private MemberDisk disk = new MemberDisk(Standing.FORMATTED);
   private MemberDisk backup = disk.copy();
   private InMemory memory = new InMemory();
@@ -67,7 +72,11 @@ public final class Member extends Node {
                 log,
                 Population.ADMIN,
                 world.firstLevel(),
-                (_, lines) -> lateDenials.addAll(lines))
+                (_, lines) -> lateDenials.addAll(lines),
+                key -> {
+                  rescueKeys.add(key);
+                  return CompletableFuture.completedFuture("its disk");
+                })
             : StoreMember.start(around, shard, log, heapBytes);
     process().serve(service);
     var asServer = new Identity("probe", Identity.Kind.SERVER, region().label(), Level.NEWEST);
