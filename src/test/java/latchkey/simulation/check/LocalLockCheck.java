@@ -192,7 +192,17 @@ final class LocalLockCheck {
                 box ->
                     box.mayHaveShellsOf(lock.subject.device(), world.scheduler().nowMs())
                         || hasFallenUnder(lock, box));
-    tally.check(EVERY_REFUSAL_HAS_A_CAUSE, moved, () -> heir + " comes of " + lock);
+    tally.check(EVERY_REFUSAL_HAS_A_CAUSE, moved || holdsOnlyARemovedBox(lock, heir), () -> heir + " comes of " + lock);
+  }
+
+  /** A locked box that loses its record stays locked within the network around it. */
+  private boolean holdsOnlyARemovedBox(LockHere lock, LockHere heir) {
+    return movesAfter(lock)
+        .filter(move -> move.kind.removes() && move.oldName.equals(lock.subject.device()))
+        .flatMap(move -> move.before.values().stream())
+        .map(Device::prefix)
+        .filter(heir::holdsOnly)
+        .anyMatch(box -> recordsOf(heir).anyMatch(it -> !it.prefix().isHost() && it.prefix().contains(box)));
   }
 
   /**

@@ -31,6 +31,8 @@ final class Revocations {
 
   private final List<SavedMark> marks = new ArrayList<>();
   private final List<LockHere> localLocks;
+  private final long lastWithOneLock;
+  private final long firstWithSeparateLocks;
 
   /** They kill sign-ins and unspent tokens, and no shell. */
   private final Map<Subject, SavedMark> logouts = new HashMap<>();
@@ -41,6 +43,8 @@ final class Revocations {
         history.localLocks.stream()
             .flatMap(lock -> Stream.concat(Stream.of(lock), lock.heirs.stream()))
             .toList();
+    lastWithOneLock = history.lastWithOneLock;
+    firstWithSeparateLocks = history.firstWithSeparateLocks;
     for (LockHere lock : localLocks) {
       if (!lock.settledAt.isEmpty() && LocalLockCheck.liftOf(lock, history) == null) {
         marks.add(
@@ -131,7 +135,7 @@ final class Revocations {
         lock ->
             lock.is(Mark.Kind.LOCK, subject)
                 && lock.index <= index
-                && !any(unlock -> releases(unlock, lock) && unlock.sentMs <= byMs));
+                && !any(unlock -> releases(unlock, lock, firstWithSeparateLocks) && unlock.sentMs <= byMs));
   }
 
   /** By a lock that had been sent by then, and was not released up to this index. */
@@ -141,7 +145,7 @@ final class Revocations {
             lock ->
                 lock.is(Mark.Kind.LOCK, subject)
                     && lock.sentMs <= byMs
-                    && !any(unlock -> releases(unlock, lock) && unlock.index <= index));
+                    && !any(unlock -> releases(unlock, lock, lastWithOneLock) && unlock.index <= index));
   }
 
   /** By a local lock that had been sent by then, and was not settled up to this index. */
@@ -159,9 +163,10 @@ final class Revocations {
     return !any(saved -> saved.sentMs > issuedByMs && saved.index <= epoch);
   }
 
-  /** A newer lock replaces an older one, so its unlock ends both. */
-  private static boolean releases(SavedMark unlock, SavedMark lock) {
-    return unlock.is(Mark.Kind.UNLOCK, lock.mark.subject()) && unlock.mark.lock() >= lock.index;
+  /** Up to this index a newer lock replaces an older one, so its unlock ends both. */
+  private static boolean releases(SavedMark unlock, SavedMark lock, long replacingUpTo) {
+    long named = unlock.mark.lock();
+    return unlock.is(Mark.Kind.UNLOCK, lock.mark.subject()) && (named == lock.index || (lock.index < named && named <= replacingUpTo));
   }
 
   private static boolean hits(SavedMark saved, SignIn signIn) {

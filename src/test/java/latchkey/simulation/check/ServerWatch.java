@@ -1,5 +1,8 @@
 package latchkey.simulation.check;
 
+import latchkey.simulation.world.History;
+import latchkey.wire.Feature;
+import latchkey.feed.View;
 import static latchkey.simulation.Invariant.P6_NO_LEASE_WITHOUT_THE_DUE_MARKS;
 import static latchkey.simulation.Invariant.P7_NOTHING_IS_SERVED_PAST_THE_CEILING;
 import static latchkey.simulation.Invariant.P9_NO_RESTART_LIFTS_A_MARK;
@@ -59,6 +62,7 @@ final class ServerWatch {
 
   private void look(Server server) {
     localLocks.look(server);
+    noteTheLevelOf(server.view());
     Broker.Status status = server.status();
     boolean serves = status.standing().serves();
     int region = server.region().number();
@@ -91,6 +95,15 @@ final class ServerWatch {
     if (known.index != status.markIndex()) {
       known.index = status.markIndex();
       world.history().changes.forEach(change -> ChangeCheck.inView(change, server, tally));
+    }
+  }
+
+  private void noteTheLevelOf(View view) {
+    History history = world.history();
+    if (Feature.SEPARATE_LOCKS.isOnAt(view.level())) {
+      history.firstWithSeparateLocks = Math.min(history.firstWithSeparateLocks, view.index());
+    } else {
+      history.lastWithOneLock = Math.max(history.lastWithOneLock, view.index());
     }
   }
 }

@@ -59,6 +59,12 @@ public final class History {
   /** From when every server had the level at which shells are counted on evidence. */
   public long upgradedMs;
 
+  /** The highest index that was seen while a newer lock still replaced an older one. */
+  public long lastWithOneLock;
+
+  /** The lowest that was seen since. */
+  public long firstWithSeparateLocks = Long.MAX_VALUE;
+
   private long lastNumber;
 
   /** Unlike every earlier one. */

@@ -1,5 +1,6 @@
 package latchkey.simulation.world;
 
+import latchkey.model.Prefix;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
@@ -74,6 +75,11 @@ public final class LockHere {
                 broker.localLocking().lock(credential, requestId, targets, List.of(""), "desk"),
             _ -> Outcome.DONE));
     return attempts.getLast();
+  }
+
+  /** Whether it is on these boxes of its record, and no others. */
+  public boolean holdsOnly(Prefix boxes) {
+    return lock.boxes().filter(boxes::equals).isPresent();
   }
 
   public Mark unlock() {
