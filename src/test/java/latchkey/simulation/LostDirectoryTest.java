@@ -551,6 +551,31 @@ class LostDirectoryTest {
     }
   }
 
+  @InWorlds
+  void oneThatLosesTheLastAdminsUnlockAddsANewAdminAndNamesTheLock(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    west.apply(new Edit.PutPrincipal(new Principal(DEPLOY, Principal.Kind.JOB, List.of(), true)));
+    long lock = west.lock(Subject.principal(DEPLOY));
+    world.runFor(ofSeconds(2));
+
+    loseByAnOverride(
+        world,
+        () -> {
+          assertThat(west.unlock(Subject.principal(DEPLOY), lock)).isEqualTo(SAVED);
+          assertThat(west.apply(new Edit.RemovePrincipal("admin"))).isEqualTo(SAVED);
+        });
+    world.runFor(ofSeconds(2));
+
+    assertThat(west.trySignIn(DEPLOY)).isEqualTo(LOCKED);
+    assertThat(lateDenials(world))
+        .anyMatch(it -> it.startsWith("keep the lock on principal:" + DEPLOY));
+    assertThat(world.directory().stream().flatMap(it -> it.rescueKeys.stream()))
+        .singleElement()
+        .matches(key -> west.server().signIn(key).await() == SIGNED_IN)
+        .matches(key -> west.server().view().estate().isAdmin(key.subject().principal()));
+  }
+
   /** The directory goes back to the one disk of the west, as it was before the changes. */
   private static void loseByAnOverride(World world, Runnable changes) {
     var backup = at(world, EAST).backUp();

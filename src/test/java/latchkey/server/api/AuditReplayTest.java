@@ -208,6 +208,14 @@ class AuditReplayTest {
     assertThat(restored.view().estate().accounts().get("alice")).isNotNull();
   }
 
+  @Test
+  void aLockThatTheyBringBackIsNamed() {
+    record("mark", "kind", "lock", "subject", ALICE.id(), "index", "99");
+    beginAnEra();
+
+    assertThat(replay()).anyMatch(note -> note.startsWith(ALICE.id() + " is locked"));
+  }
+
   private void beginAnEra() {
     restored.jumpTo(restored.view().renumbered(Eras.firstIndexOf(7), restored.index()));
   }

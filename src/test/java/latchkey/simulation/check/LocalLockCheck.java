@@ -192,7 +192,10 @@ final class LocalLockCheck {
                 box ->
                     box.mayHaveShellsOf(lock.subject.device(), world.scheduler().nowMs())
                         || hasFallenUnder(lock, box));
-    tally.check(EVERY_REFUSAL_HAS_A_CAUSE, moved || holdsOnlyARemovedBox(lock, heir), () -> heir + " comes of " + lock);
+    tally.check(
+        EVERY_REFUSAL_HAS_A_CAUSE,
+        moved || holdsOnlyARemovedBox(lock, heir),
+        () -> heir + " comes of " + lock);
   }
 
   /** A locked box that loses its record stays locked within the network around it. */
@@ -202,7 +205,9 @@ final class LocalLockCheck {
         .flatMap(move -> move.before.values().stream())
         .map(Device::prefix)
         .filter(heir::holdsOnly)
-        .anyMatch(box -> recordsOf(heir).anyMatch(it -> !it.prefix().isHost() && it.prefix().contains(box)));
+        .anyMatch(
+            box ->
+                recordsOf(heir).anyMatch(it -> !it.prefix().isHost() && it.prefix().contains(box)));
   }
 
   /**

@@ -135,7 +135,9 @@ final class Revocations {
         lock ->
             lock.is(Mark.Kind.LOCK, subject)
                 && lock.index <= index
-                && !any(unlock -> releases(unlock, lock, firstWithSeparateLocks) && unlock.sentMs <= byMs));
+                && !any(
+                    unlock ->
+                        releases(unlock, lock, firstWithSeparateLocks) && unlock.sentMs <= byMs));
   }
 
   /** By a lock that had been sent by then, and was not released up to this index. */
@@ -145,7 +147,9 @@ final class Revocations {
             lock ->
                 lock.is(Mark.Kind.LOCK, subject)
                     && lock.sentMs <= byMs
-                    && !any(unlock -> releases(unlock, lock, lastWithOneLock) && unlock.index <= index));
+                    && !any(
+                        unlock ->
+                            releases(unlock, lock, lastWithOneLock) && unlock.index <= index));
   }
 
   /** By a local lock that had been sent by then, and was not settled up to this index. */
@@ -166,7 +170,8 @@ final class Revocations {
   /** Up to this index a newer lock replaces an older one, so its unlock ends both. */
   private static boolean releases(SavedMark unlock, SavedMark lock, long replacingUpTo) {
     long named = unlock.mark.lock();
-    return unlock.is(Mark.Kind.UNLOCK, lock.mark.subject()) && (named == lock.index || (lock.index < named && named <= replacingUpTo));
+    return unlock.is(Mark.Kind.UNLOCK, lock.mark.subject())
+        && (named == lock.index || (lock.index < named && named <= replacingUpTo));
   }
 
   private static boolean hits(SavedMark saved, SignIn signIn) {

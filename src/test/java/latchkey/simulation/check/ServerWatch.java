@@ -1,8 +1,5 @@
 package latchkey.simulation.check;
 
-import latchkey.simulation.world.History;
-import latchkey.wire.Feature;
-import latchkey.feed.View;
 import static latchkey.simulation.Invariant.P6_NO_LEASE_WITHOUT_THE_DUE_MARKS;
 import static latchkey.simulation.Invariant.P7_NOTHING_IS_SERVED_PAST_THE_CEILING;
 import static latchkey.simulation.Invariant.P9_NO_RESTART_LIFTS_A_MARK;
@@ -10,12 +7,15 @@ import static latchkey.simulation.Invariant.P9_NO_RESTART_LIFTS_A_MARK;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import latchkey.feed.View;
 import latchkey.model.Layout;
 import latchkey.server.Broker;
 import latchkey.simulation.Tally;
+import latchkey.simulation.world.History;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.World;
+import latchkey.wire.Feature;
 
 /** Looks at each server after each of its steps, whether or not a client is asking it anything. */
 final class ServerWatch {

@@ -1,6 +1,5 @@
 package latchkey.simulation.world;
 
-import latchkey.model.Prefix;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
@@ -8,6 +7,7 @@ import java.util.TreeSet;
 import latchkey.feed.View;
 import latchkey.model.LocalLock;
 import latchkey.model.Mark;
+import latchkey.model.Prefix;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.model.Target;
