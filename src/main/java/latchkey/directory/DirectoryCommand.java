@@ -38,6 +38,10 @@ sealed interface DirectoryCommand {
   @Since(4)
   record Regain(int level, long index) implements DirectoryCommand {}
 
+  /** Adds this admin if no other can sign in. Gives {@link Saved}. */
+  @Since(5)
+  record Rescue(Account admin) implements DirectoryCommand {}
+
   /**
    * As {@link Raise}, and retires these plain names. Should the directory have moved on from the
    * basis, the list may be short, and so it retires all.

@@ -68,7 +68,7 @@ record MarkCalls(Broker broker, Executor worker) {
             Stream.concat(named, marked.members().stream()), broker.view().retirements());
     String ofLocks =
         silent.isEmpty()
-            ? null
+            ? (marked.widened() ? Marking.WIDENED : null)
             : "There is no answer from %s, so any local lock there still stands."
                 .formatted(String.join(" and ", silent));
     String detail =

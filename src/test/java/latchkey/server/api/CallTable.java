@@ -120,6 +120,7 @@ final class CallTable {
           get("/v1/locks?principal=target", LOCK_READERS),
           get("/v1/local-locks", adminsAnd(AUDITOR, UNLOCKER, RESPONDER, FOUR_RIGHTS)),
           get("/v1/logins", READERS),
+          get("/v1/retired-names", READERS),
           get("/v1/audit?user=target&limit=1", READERS),
           new Row(
               "/v1/explanations",
@@ -159,6 +160,8 @@ final class CallTable {
           new Row("/v1/backups", "{}", ADMINS),
           get("/v1/backup-pieces?backup=$BACKUP&piece=0", ADMINS),
           new Row("/v1/upgrades", "{}", ADMINS),
+          new Row(
+              "/v1/closed-names", "{'request_id': '$ID', 'subjects': ['era'], 'seen': 1}", ADMINS),
           new Row(
               "/v1/growths",
               "{'region': 'west', 'shards': [[$MEMBER, $MEMBER, $MEMBER]]}"

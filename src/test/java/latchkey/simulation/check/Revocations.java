@@ -37,6 +37,8 @@ final class Revocations {
   private final Map<Subject, History.Mint> tokens = new HashMap<>();
   private final History history;
   private final Inventory inventory;
+  private final long lastWithOneLock;
+  private final long firstWithSeparateLocks;
 
   /** They kill sign-ins and unspent tokens, and no shell. */
   private final Map<Subject, SavedMark> logouts = new HashMap<>();
@@ -52,6 +54,8 @@ final class Revocations {
         history.localLocks.stream()
             .flatMap(lock -> Stream.concat(Stream.of(lock), lock.heirs.stream()))
             .toList();
+    lastWithOneLock = history.lastWithOneLock;
+    firstWithSeparateLocks = history.firstWithSeparateLocks;
     for (LockHere lock : localLocks) {
       if (!lock.settledAt.isEmpty() && LocalLockCheck.liftOf(lock, history) == null) {
         marks.add(
@@ -160,7 +164,9 @@ final class Revocations {
         lock ->
             lock.is(Mark.Kind.LOCK, subject)
                 && lock.index <= index
-                && !any(unlock -> releases(unlock, lock) && unlock.sentMs <= byMs));
+                && !any(
+                    unlock ->
+                        releases(unlock, lock, firstWithSeparateLocks) && unlock.sentMs <= byMs));
   }
 
   /** By a lock that had been sent by then, and was not released up to this index. */
@@ -170,7 +176,9 @@ final class Revocations {
             lock ->
                 lock.is(Mark.Kind.LOCK, subject)
                     && lock.sentMs <= byMs
-                    && !any(unlock -> releases(unlock, lock) && unlock.index <= index));
+                    && !any(
+                        unlock ->
+                            releases(unlock, lock, lastWithOneLock) && unlock.index <= index));
   }
 
   /** By a local lock that had been sent by then, and was not settled up to this index. */
@@ -209,9 +217,11 @@ final class Revocations {
                     : closed.equals(owner));
   }
 
-  /** A newer lock replaces an older one, so its unlock ends both. */
-  private static boolean releases(SavedMark unlock, SavedMark lock) {
-    return unlock.is(Mark.Kind.UNLOCK, lock.mark.subject()) && unlock.mark.lock() >= lock.index;
+  /** Up to this index a newer lock replaces an older one, so its unlock ends both. */
+  private static boolean releases(SavedMark unlock, SavedMark lock, long replacingUpTo) {
+    long named = unlock.mark.lock();
+    return unlock.is(Mark.Kind.UNLOCK, lock.mark.subject())
+        && (named == lock.index || (lock.index < named && named <= replacingUpTo));
   }
 
   private static boolean hits(SavedMark saved, SignIn signIn) {

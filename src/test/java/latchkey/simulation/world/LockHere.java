@@ -7,6 +7,7 @@ import java.util.TreeSet;
 import latchkey.feed.View;
 import latchkey.model.LocalLock;
 import latchkey.model.Mark;
+import latchkey.model.Prefix;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.model.Target;
@@ -74,6 +75,11 @@ public final class LockHere {
                 broker.localLocking().lock(credential, requestId, targets, List.of(""), "desk"),
             _ -> Outcome.DONE));
     return attempts.getLast();
+  }
+
+  /** Whether it is on these boxes of its record, and no others. */
+  public boolean holdsOnly(Prefix boxes) {
+    return lock.boxes().filter(boxes::equals).isPresent();
   }
 
   public Mark unlock() {
