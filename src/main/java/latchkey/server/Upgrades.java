@@ -73,15 +73,16 @@ public final class Upgrades {
 
   /**
    * The commit alone, with no check of the processes and no audit record. Call it on the loop.
-   * Older levels list their bars less fully, so the last that counts shells is committed first.
+   * Levels 2 and 3 do not list every bar, so from those level 4 is committed first.
    */
   public CompletableFuture<Saved> raise(SignIn by) {
     var directory = new DirectoryClient(ahead);
     if (hasNames()) {
       return directory.raise(by, Level.NEWEST);
     }
+    int level = core.mirror.level();
     CompletableFuture<?> listsEveryBar =
-        Feature.WHOLE_LISTINGS.isOnAt(core.mirror.level())
+        Feature.WHOLE_LISTINGS.isOnAt(level) || !Feature.COUNTED_SHELLS.isOnAt(level)
             ? completedFuture(null)
             : directory.raise(by, Feature.WHOLE_LISTINGS.level()).thenCompose(this::reached);
     return listsEveryBar.thenCompose(_ -> retireBarredNames(directory, by, SURVEYS));

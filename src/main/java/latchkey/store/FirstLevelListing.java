@@ -1,6 +1,7 @@
 package latchkey.store;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import latchkey.feed.Mirror;
 import latchkey.model.Line;
@@ -15,11 +16,16 @@ record FirstLevelListing(FirstLevelLines lines, Mirror mirror) {
   private static final int MAX_BARS = 100;
 
   LoginPage page(StoreRequest.ListLogins request, long nowMs) {
-    LoginQuery query = request.query();
-    List<Line> bars =
-        request.after() == 0 && !query.onlyUnstoppable()
-            ? lines.barsWithoutLogins(query::names, MAX_BARS)
-            : List.of();
+    boolean forUpgrade = request.query().equals(LoginQuery.BARS);
+    LoginQuery query = forUpgrade ? new LoginQuery("", "", false) : request.query();
+    List<Line> bars = List.of();
+    if (request.after() == 0 && !query.onlyUnstoppable()) {
+      var users = new HashSet<String>();
+      bars =
+          forUpgrade
+              ? lines.barsWithoutLogins(line -> users.add(line.user()), Integer.MAX_VALUE)
+              : lines.barsWithoutLogins(query::names, MAX_BARS);
+    }
     List<Login> scanned = lines.loginsAfter(request.after(), LOGINS_PER_SCAN);
     var listed = new ArrayList<LoginPage.Listed>();
     for (Login login : scanned) {

@@ -201,8 +201,9 @@ final class LocalLockCheck {
   /** A locked box that loses its record stays locked within the network around it. */
   private boolean holdsOnlyARemovedBox(LockHere lock, LockHere heir) {
     return movesAfter(lock)
-        .filter(move -> move.kind.removes() && move.oldName.equals(lock.subject.device()))
+        .filter(move -> move.kind.removes())
         .flatMap(move -> move.before.values().stream())
+        .filter(record -> record.name().equals(lock.subject.device()))
         .map(Device::prefix)
         .filter(heir::holdsOnly)
         .anyMatch(
