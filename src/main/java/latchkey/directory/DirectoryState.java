@@ -115,7 +115,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
           isFounded() ? Done.DONE : found(admin, level);
       case DirectoryCommand.Raise(int level) -> raise(level);
       case DirectoryCommand.Upgrade(int level, long basis, List<Subject> retired) ->
-          raise(level, new Delta.Upgraded(level, retired, basis != view().index()));
+          raise(level, new Delta.Upgraded(level, retired, basis != NamesUpgrade.basisOf(view())));
       case DirectoryCommand.Regain(int level, long index) -> regain(level, index);
       case DirectoryCommand.Advance(Growth growth) -> advance(growth);
       case DirectoryCommand.Prune(long markLifetimeMs) -> prune(markLifetimeMs);

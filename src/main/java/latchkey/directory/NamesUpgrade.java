@@ -63,7 +63,7 @@ final class NamesUpgrade {
       return new DirectoryCommand.Raise(asked.raise().level());
     }
     Page.Deltas since = publisher.deltas(asked.basis(), Integer.MAX_VALUE);
-    if (since.reach() != view.index() || !view.staged().isEmpty()) {
+    if (since.reach() != view.index()) {
       throw overtaken();
     }
     Set<Subject> retired = new LinkedHashSet<>(asked.retired());
@@ -71,11 +71,18 @@ final class NamesUpgrade {
       switch (Delta.CODEC.decode(delta)) {
         case Delta.Marked(List<Mark> marks) ->
             Mark.revokedBy(marks).forEach(subject -> retired.add(subject.owner()));
-        case Delta.HorizonMoved _ -> {}
+        case Delta.HorizonMoved _, Delta.Staged _, Delta.Discarded _ -> {}
         default -> throw overtaken();
       }
     }
-    return new DirectoryCommand.Upgrade(asked.raise().level(), view.index(), List.copyOf(retired));
+    return new DirectoryCommand.Upgrade(asked.raise().level(), basisOf(view), List.copyOf(retired));
+  }
+
+  /**
+   * The index, once every staged change is dropped. That comes with time, and cannot be held back.
+   */
+  static long basisOf(View view) {
+    return view.index() + view.staged().size();
   }
 
   private static Refused overtaken() {

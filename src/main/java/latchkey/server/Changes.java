@@ -119,7 +119,11 @@ public final class Changes {
                   .thenCompose(
                       majority -> {
                         arrival.date(majority.timeMs());
-                        return checkLevel(marks, majority);
+                        CompletableFuture<?> levelFits =
+                            marks.equals(asked)
+                                ? checkLevel(marks, majority)
+                                : checkStillCounts(majority);
+                        return levelFits;
                       })
                   .thenCompose(_ -> localLocking.findUnlocked(marks, arrival, unlocking))
                   .thenCompose(_ -> withLocksNamed(marks, arrival))
@@ -402,6 +406,17 @@ public final class Changes {
             && marks.equals(List.of(Mark.logOut(by)))
         ? List.of(Mark.revoke(by.subject()))
         : marks;
+  }
+
+  /** A server that is catching up must not make a revocation of a logout. The client asks again. */
+  private CompletableFuture<?> checkStillCounts(Majority majority) {
+    return viewAt(majority)
+        .thenAccept(
+            view -> {
+              if (Feature.LOGIN_NAMES.isOnAt(view.level())) {
+                throw new Refused(Refusal.NO_MAJORITY);
+              }
+            });
   }
 
   private CompletableFuture<?> checkLevel(List<Mark> marks, Majority majority) {

@@ -3,6 +3,7 @@ package latchkey.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import latchkey.feed.Delta;
@@ -47,6 +48,19 @@ class NameChangesTest {
     state.apply(new DirectoryCommand.Upgrade(LEVEL, index() - 1, List.of()));
 
     assertThat(isRetired("bob")).isTrue();
+  }
+
+  @Test
+  void aBulkChangeThatIsDroppedMeanwhileOvertakesNoUpgrade() {
+    decide(new Proposal.Stage(ADMIN, 7, 0, List.of()));
+    long basis = NamesUpgrade.basisOf(state.mirror().view());
+    long before = index();
+    state.advance(Duration.ofHours(1).toMillis());
+    assertThat(index()).isGreaterThan(before);
+
+    state.apply(new DirectoryCommand.Upgrade(LEVEL, basis, List.of()));
+
+    assertThat(isRetired("bob")).isFalse();
   }
 
   @Test

@@ -20,6 +20,7 @@ import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Mark;
 import latchkey.model.Settings;
+import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.simulation.machine.Scheduler;
 import latchkey.simulation.world.Change;
@@ -27,6 +28,7 @@ import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 import latchkey.wire.Feature;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -72,6 +74,24 @@ class UpgradeToNamesTest {
     assertThat(view.names().isPlainRetired(BACKUP, renamed.name()))
         .isEqualTo(rename.index() < view.retirements().begunAt());
     assertThat(view.retirements().era().isOpen()).isFalse();
+  }
+
+  @Test
+  void aServerThatHasYetToLearnTheLevelMakesNoRevocationOfALogout() {
+    World world = World.threeRegions(1);
+    var server = world.region(WEST).server();
+    SignIn alice = world.region(WEST).signIn(ALICE).signIn();
+    server.kill();
+    server.snapshots().files.clear();
+    server.start();
+    Change logout = world.history().marks(List.of(Mark.logOut(alice))).by(alice);
+
+    logout.sendTo(server).await();
+    world.runFor(ofSeconds(5));
+
+    assertThat(logout.sendTo(server).await()).isEqualTo(SAVED);
+    assertThat(server.view().marks().hasLoggedOut(alice)).isTrue();
+    assertThat(server.view().names().isPlainRetired(ALICE, SWITCH.name())).isFalse();
   }
 
   /** The change is sent so long after the upgrade, or before it. */
