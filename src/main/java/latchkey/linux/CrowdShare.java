@@ -8,15 +8,15 @@ import org.jspecify.annotations.Nullable;
  * The share of the CPUs that one of hundreds of servers on a machine asks for.
  *
  * <p>With equal shares, a store member that works for all of them gets as little as each one does,
- * and so does a server that answers a whole region. So a server asks for next to nothing while it
- * starts, and then in proportion to its commands, up to an ordinary process's share. That matters
- * only while CPUs are short.
+ * and so does a server that answers a whole region. So a server asks for an idle server's share
+ * while it starts, and then in proportion to its commands, up to an ordinary process's share. That
+ * matters only while CPUs are short.
  */
 public final class CrowdShare {
   public static final long PERIOD_MS = 500;
 
   // Nice values. Each step is a fifth less.
-  private static final int STARTING = 19;
+  private static final int STARTING = 12;
   private static final int IDLE = 12;
   private static final int ORDINARY = 0;
 

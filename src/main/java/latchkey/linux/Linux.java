@@ -34,6 +34,7 @@ public final class Linux {
   static final int NONBLOCK_CLOEXEC = 0x800 | 0x80000;
 
   private static final int RLIMIT_NOFILE = 7;
+  private static final int F_DUPFD_CLOEXEC = 1030;
 
   private static final MethodHandle SYSCALL = link();
   private static final long ERRNO_OFFSET =
@@ -84,6 +85,20 @@ public final class Linux {
       checked("getrlimit", new Linux().call(Call.GETRLIMIT, RLIMIT_NOFILE, limits.address(), 0));
       return Math.clamp(limits.get(JAVA_LONG, 0), 0, Integer.MAX_VALUE);
     }
+  }
+
+  /**
+   * Makes the process's table of descriptors hold this many, or as many as it may have. Linux
+   * otherwise doubles it on demand, and every thread that accepts a connection then waits until all
+   * CPUs have let go of the old table: just when connections pile up. This call waits once instead.
+   */
+  public static void reserveDescriptors(int count) {
+    var linux = new Linux();
+    int any = linux.call(Call.EVENTFD2, 0, NONBLOCK_CLOEXEC, 0);
+    linux.call(
+        Call.CLOSE,
+        linux.call(Call.FCNTL, any, F_DUPFD_CLOEXEC, Math.min(count, openFileLimit()) - 1L));
+    linux.call(Call.CLOSE, any);
   }
 
   static void writeTimespec(long micros, MemorySegment timespec) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Two functions of libsodium, which is loaded at its first use. Its Argon2id is quicker than
+ * A few functions of libsodium, which is loaded at its first use. Its Argon2id is quicker than
  * Java's, keeps its memory off the heap, and holds up no collection when it is kept waiting for a
  * CPU. Its AES-GCM is fast at once, where the JDK's waits for the optimizing compiler.
  */
@@ -29,6 +29,7 @@ public final class Sodium {
   private static final int KEY_BYTES = 32;
   private static final int NONCE_BYTES = 12;
   private static final int TAG_BYTES = 16;
+  private static final int HASH_BYTES = 32;
   private static final @Nullable SymbolLookup LIBRARY = load();
 
   /** Each function has a class of its own, so that it is linked only when it is needed. */
@@ -49,15 +50,16 @@ public final class Sodium {
                 JAVA_INT);
   }
 
-  /** Its addresses are passed as numbers, which is much quicker to link. */
   private static final class AesGcm {
     static final @Nullable MethodHandle OPEN =
         LIBRARY == null || ask(LIBRARY, "crypto_aead_aes256gcm_is_available") != 1
             ? null
-            : link(
-                LIBRARY,
-                "crypto_aead_aes256gcm_decrypt",
-                nCopies(9, JAVA_LONG).toArray(new MemoryLayout[0]));
+            : linkWithNumbers("crypto_aead_aes256gcm_decrypt", 9);
+  }
+
+  private static final class Sealing {
+    static final MethodHandle HMAC = linkWithNumbers("crypto_auth_hmacsha256", 4);
+    static final MethodHandle SEAL = linkWithNumbers("crypto_aead_aes256gcm_encrypt", 9);
   }
 
   private Sodium() {}
@@ -130,6 +132,68 @@ public final class Sodium {
     } catch (Throwable impossible) {
       throw new AssertionError(impossible);
     }
+  }
+
+  /**
+   * Makes what {@link #openAesGcm} opens. The nonce is the start of the HMAC-SHA-256 of the label
+   * and the plain text.
+   *
+   * @return false if this machine cannot
+   */
+  public static boolean sealAesGcm(
+      byte[] key,
+      byte[] nonceKey,
+      byte[] label,
+      byte[] context,
+      byte[] plain,
+      byte[] box,
+      int start) {
+    assert key.length == KEY_BYTES && nonceKey.length == KEY_BYTES;
+    assert box.length - start == NONCE_BYTES + plain.length + TAG_BYTES;
+    if (AesGcm.OPEN == null) {
+      return false;
+    }
+    int contextAt = 2 * KEY_BYTES;
+    int labelAt = contextAt + context.length;
+    int textAt = labelAt + label.length;
+    int hashAt = textAt + plain.length + TAG_BYTES;
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment all = arena.allocate((long) hashAt + HASH_BYTES);
+      all.asByteBuffer().put(key).put(nonceKey).put(context).put(label).put(plain);
+      long base = all.address();
+      long hashedBytes = (long) label.length + plain.length;
+      int hashed =
+          (int)
+              Sealing.HMAC.invokeExact(
+                  base + hashAt, base + labelAt, hashedBytes, base + KEY_BYTES);
+      int sealed =
+          (int)
+              Sealing.SEAL.invokeExact(
+                  base + textAt,
+                  0L,
+                  base + textAt,
+                  (long) plain.length,
+                  base + contextAt,
+                  (long) context.length,
+                  0L,
+                  base + hashAt,
+                  base);
+      all.asByteBuffer()
+          .get(hashAt, box, start, NONCE_BYTES)
+          .get(textAt, box, start + NONCE_BYTES, plain.length + TAG_BYTES);
+      all.asSlice(0, contextAt).fill((byte) 0);
+      return hashed == 0 && sealed == 0;
+    } catch (Throwable impossible) {
+      throw new AssertionError(impossible);
+    }
+  }
+
+  /** Addresses are passed as numbers, which is much quicker to link. */
+  private static MethodHandle linkWithNumbers(String function, int arguments) {
+    return link(
+        requireNonNull(LIBRARY),
+        function,
+        nCopies(arguments, JAVA_LONG).toArray(new MemoryLayout[0]));
   }
 
   @SuppressWarnings("restricted")

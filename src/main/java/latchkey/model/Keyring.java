@@ -37,19 +37,37 @@ public final class Keyring {
     BACKUP
   }
 
-  /** A quicker way to open AES-256-GCM. */
-  public interface Engine {
+  /** A quicker way to the same bytes of AES-256-GCM. A box is a nonce, a ciphertext and a tag. */
+  public interface Opener {
     /**
-     * @param box the nonce, the ciphertext and the tag, from {@code start} to its end
+     * @param box from {@code start} to its end
      * @return null if the box is not genuine, or if it cannot run here
      */
     byte @Nullable [] open(byte[] key, byte[] context, byte[] box, int start);
   }
 
+  /** The same for sealing. */
+  public interface Sealer {
+    /**
+     * The nonce is the start of the HMAC-SHA-256 of the label and the plain text.
+     *
+     * @param box is filled from {@code start} to its end
+     * @return false if it cannot run here
+     */
+    boolean seal(
+        byte[] key,
+        byte[] nonceKey,
+        byte[] label,
+        byte[] context,
+        byte[] plain,
+        byte[] box,
+        int start);
+  }
+
   /** Setting up a keyed hash costs more than signing a credential, so each thread keeps one. */
-  private record Keys(SecretKeySpec cipher, ThreadLocal<Mac> mac) {
+  private record Keys(SecretKeySpec cipher, SecretKeySpec macKey, ThreadLocal<Mac> mac) {
     Keys(SecretKeySpec cipher, SecretKeySpec mac) {
-      this(cipher, ThreadLocal.withInitial(() -> keyed(mac)));
+      this(cipher, mac, ThreadLocal.withInitial(() -> keyed(mac)));
     }
   }
 
@@ -62,16 +80,18 @@ public final class Keyring {
   private static final int HEADER_BYTES = 1 + NONCE_BYTES;
 
   private final List<byte[]> roots;
-  private final Engine engine;
+  private final Opener opener;
+  private final Sealer sealer;
   private final Map<Purpose, List<Keys>> derived = new EnumMap<>(Purpose.class);
 
   private Keyring(List<byte[]> roots) {
-    this(roots, (_, _, _, _) -> null);
+    this(roots, (_, _, _, _) -> null, (_, _, _, _, _, _, _) -> false);
   }
 
-  private Keyring(List<byte[]> roots, Engine engine) {
+  private Keyring(List<byte[]> roots, Opener opener, Sealer sealer) {
     this.roots = roots;
-    this.engine = engine;
+    this.opener = opener;
+    this.sealer = sealer;
     for (Purpose purpose : Purpose.values()) {
       derived.put(
           purpose,
@@ -97,9 +117,9 @@ public final class Keyring {
         lines.stream().map(line -> HexFormat.of().parseHex(line.substring(3))).toList());
   }
 
-  /** The same keys. The JDK still tries whatever the engine does not open. */
-  public Keyring openingWith(Engine quicker) {
-    return new Keyring(roots, quicker);
+  /** The same keys. The JDK still does whatever these two do not. */
+  public Keyring with(Opener quickOpener, Sealer quickSealer) {
+    return new Keyring(roots, quickOpener, quickSealer);
   }
 
   /** The text that {@link #parse} reads. It is the secret itself. */
@@ -129,7 +149,13 @@ public final class Keyring {
     Keys keys = keys(purpose).getFirst();
     var sealed = new byte[HEADER_BYTES + plain.length + TAG_BYTES];
     sealed[0] = FORMAT_VERSION;
-    byte[] nonce = hash(keys.mac().get(), Digest.sha256(context.getBytes(UTF_8)), plain);
+    byte[] bound = context.getBytes(UTF_8);
+    byte[] label = Digest.sha256(bound);
+    if (sealer.seal(
+        keys.cipher().getEncoded(), keys.macKey().getEncoded(), label, bound, plain, sealed, 1)) {
+      return new Bytes(sealed);
+    }
+    byte[] nonce = hash(keys.mac().get(), label, plain);
     System.arraycopy(nonce, 0, sealed, 1, NONCE_BYTES);
     try {
       cipher(Cipher.ENCRYPT_MODE, keys, context, sealed)
@@ -151,7 +177,7 @@ public final class Keyring {
       return Optional.empty();
     }
     for (Keys keys : keys(purpose)) {
-      byte[] plain = engine.open(keys.cipher().getEncoded(), context.getBytes(UTF_8), bytes, 1);
+      byte[] plain = opener.open(keys.cipher().getEncoded(), context.getBytes(UTF_8), bytes, 1);
       if (plain != null) {
         return Optional.of(plain);
       }

@@ -18,9 +18,12 @@ import latchkey.config.ServerOptions;
 import latchkey.directory.DirectoryClient;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
+import latchkey.linux.CpuWait;
 import latchkey.linux.CrowdShare;
+import latchkey.linux.Linux;
 import latchkey.linux.Priority;
 import latchkey.linux.Sodium;
+import latchkey.linux.StartTurn;
 import latchkey.model.Keyring;
 import latchkey.model.Layout;
 import latchkey.model.Prefix;
@@ -36,6 +39,7 @@ import latchkey.server.metrics.CountingAudit;
 import latchkey.server.metrics.MemberMetrics;
 import latchkey.server.metrics.RequestMetrics;
 import latchkey.server.snapshot.Folder;
+import latchkey.server.snapshot.Rewrites;
 import latchkey.server.snapshot.Seal;
 import latchkey.server.snapshot.Snapshots;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +53,11 @@ public final class ServerNode {
   private static final int MOST_DEVICE_THREADS = 8;
   private static final Duration SNAPSHOT_PATIENCE = Duration.ofSeconds(10);
 
+  private static final long STALL_MS = 1000;
+
+  /** They take half a megabyte of the kernel's. */
+  private static final int RESERVED_DESCRIPTORS = 65_536;
+
   /** Set by the JVM flags for servers that have less than a core each. */
   private static final boolean CROWDED = Boolean.getBoolean("latchkey.crowded");
 
@@ -60,7 +69,7 @@ public final class ServerNode {
   private final Keyring keyring;
   private final PrometheusRegistry metrics = new PrometheusRegistry();
   private final Snapshots snapshots;
-  private volatile boolean devicePortsOpen;
+  private volatile boolean portsOpen;
 
   /** What the snapshots prove. They are read while the rest of the server is put together. */
   private final CompletableFuture<View> restored;
@@ -68,7 +77,7 @@ public final class ServerNode {
   private ServerNode(ServerConfig config) throws IOException {
     this.config = config;
     ProcessConfig process = config.process();
-    keyring = process.keys().keyring().openingWith(Sodium::openAesGcm);
+    keyring = process.keys().keyring().with(Sodium::openAesGcm, Sodium::sealAesGcm);
     var seal = new Seal(keyring, process.cluster(), process.identity().region());
     snapshots = new Snapshots(new Folder(config.snapshotDir()), seal, metrics);
     restored = supplyAsync(snapshots::restore, Thread.ofPlatform().daemon().name("restore")::start);
@@ -77,11 +86,15 @@ public final class ServerNode {
 
   public static void run(Path configFile) throws IOException, InterruptedException {
     CrowdShare share = CROWDED ? CrowdShare.ofThisProcess() : null;
-    new ServerNode(ServerConfig.read(configFile)).run(share);
+    try (var turn = StartTurn.await()) {
+      new ServerNode(ServerConfig.read(configFile)).run(share, turn);
+    }
   }
 
-  private void run(@Nullable CrowdShare share) throws IOException, InterruptedException {
+  private void run(@Nullable CrowdShare share, StartTurn turn)
+      throws IOException, InterruptedException {
     node.loop.execute(this::dialWitness);
+    Thread.ofPlatform().daemon().start(() -> Linux.reserveDescriptors(RESERVED_DESCRIPTORS));
     if (share != null) {
       node.loop.every(CrowdShare.PERIOD_MS, () -> share.tick(node.loop.monotonicMs()));
     }
@@ -89,13 +102,11 @@ public final class ServerNode {
     var log = new ServerAudit(node, config.options(), metrics);
     var audit = new CountingAudit(log.writer, metrics);
     Broker broker =
-        Broker.start(
-            node.around, keyring, audit, restoreMirror(), hashing(), () -> devicePortsOpen);
+        Broker.start(node.around, keyring, audit, restoreMirror(), hashing(), () -> portsOpen);
     log.start(broker::view, broker::timeMs, () -> broker.status().standing().serves());
     broker.report(log::note);
     String region = node.config.identity().region();
-    BrokerMetrics.register(metrics, broker, audit, region);
-    MemberMetrics.register(metrics, broker, log.search, node.loop, region);
+    passOnIfStalled(turn, broker);
     var requests = new RequestMetrics(metrics);
     if (WARMS_UP) {
       warmUp(log, broker, region);
@@ -105,8 +116,14 @@ public final class ServerNode {
       share.serve(broker.authorizer()::permits);
     }
     broker.whenStillOpen().join();
-    log.readOldFiles();
     // A closed port sends a client on to its next server at once, where a slow one would hold it.
+    boolean commandsFirst = broker.whenItKnowsItsDevices().isDone();
+    if (commandsFirst) {
+      node.own(DevicePorts.open(devicePorts(), broker, requests));
+    }
+    BrokerMetrics.register(metrics, broker, audit, region);
+    MemberMetrics.register(metrics, broker, log.search, node.loop, region);
+    log.readOldFiles();
     node.own(
         ApiServer.start(
             config.api().resolve(),
@@ -117,16 +134,32 @@ public final class ServerNode {
             node.id(),
             metrics,
             requests));
-    broker.whenItKnowsItsDevices().join();
-    node.own(DevicePorts.open(devicePorts(), broker, requests));
+    turn.close();
+    if (!commandsFirst) {
+      broker.whenItKnowsItsDevices().join();
+      node.own(DevicePorts.open(devicePorts(), broker, requests));
+    }
     broker.pressure().startSlowly();
-    devicePortsOpen = true;
+    portsOpen = true;
     if (CROWDED) {
       Priority.lowerCompilersAndHandshakes();
     }
     node.own(Disconnector.start(broker, node.id(), region, config.radius().resolve().getAddress()));
     node.runUntilStopped(
         "API " + config.api() + ", TACACS+ " + config.tacacs() + ", RADIUS " + config.radius());
+  }
+
+  /** A server that waits for its witness needs no CPU. */
+  private static void passOnIfStalled(StartTurn turn, Broker broker) {
+    var _ =
+        broker
+            .whenOpenOrStalledFor(STALL_MS)
+            .thenRun(
+                () -> {
+                  if (!broker.whenOpen().isDone()) {
+                    turn.close();
+                  }
+                });
   }
 
   /** A process's first handshakes are slow, and need not wait for the snapshots. */
@@ -153,7 +186,12 @@ public final class ServerNode {
     Executor writer =
         Executors.newSingleThreadExecutor(
             Priority.lowered(Thread.ofPlatform().daemon().name("snapshots").factory()));
-    snapshots.follow(mirror, node.loop, node.config.settings().snapshotInterval(), writer);
+    snapshots.follow(
+        mirror,
+        node.loop,
+        node.config.settings().snapshotInterval(),
+        writer,
+        Rewrites.spreadBy(node.around.random(), new CpuWait()::isShort));
     return mirror;
   }
 

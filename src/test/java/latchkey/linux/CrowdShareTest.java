@@ -46,7 +46,7 @@ class CrowdShareTest {
     commands.set(1000);
     share.tick(30_700);
 
-    assertThat(asked).containsExactly(19, 5, 5, 8, 11, 7, 0);
+    assertThat(asked).containsExactly(12, 5, 5, 8, 11, 7, 0);
   }
 
   @Test
@@ -58,12 +58,12 @@ class CrowdShareTest {
       share.tick(ms);
     }
 
-    assertThat(asked).containsExactly(19, 16, 13, 10, 7);
+    assertThat(asked).containsExactly(12, 9, 6, 3, 0);
   }
 
   @Test
   void aCrowdedServerYieldsMostWhileItStarts() throws Exception {
-    assertThat(niceValues("setsid", "--wait")).containsExactly("0", "19", "5");
+    assertThat(niceValues("setsid", "--wait")).containsExactly("0", "12", "5");
   }
 
   @Test

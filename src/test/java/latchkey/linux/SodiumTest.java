@@ -3,6 +3,7 @@ package latchkey.linux;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -61,18 +62,39 @@ class SodiumTest {
   }
 
   @Test
+  void sealsToTheSameBytesAsTheJdk() {
+    var results = new ArrayList<Boolean>();
+    Keyring slow = Keyring.generate(random);
+    Keyring quick =
+        slow.with(
+            Sodium::openAesGcm,
+            (key, nonceKey, label, context, plain, box, start) ->
+                results.add(Sodium.sealAesGcm(key, nonceKey, label, context, plain, box, start)));
+
+    for (int length : new int[] {0, 1, 15, 16, 17, 31, 32, 223, 224, 225, 1000, 300_001}) {
+      var plain = new byte[length];
+      random.nextBytes(plain);
+      String context = "é".repeat(length % 40);
+      assertThat(quick.seal(Purpose.SNAPSHOT, context, plain))
+          .isEqualTo(slow.seal(Purpose.SNAPSHOT, context, plain));
+    }
+    assertThat(results).containsOnly(true);
+  }
+
+  @Test
   void opensWhatTheJdkSealedAndNothingElse() {
     var random = new Random(7);
     var opened = new AtomicInteger();
     Keyring old = Keyring.generate(random);
     Keyring keyring =
         Keyring.parse(Keyring.generate(random).format() + old.format())
-            .openingWith(
+            .with(
                 (key, context, box, start) -> {
                   byte[] plain = Sodium.openAesGcm(key, context, box, start);
                   opened.addAndGet(plain == null ? 0 : 1);
                   return plain;
-                });
+                },
+                Sodium::sealAesGcm);
 
     int[] lengths = {0, 1, 15, 16, 17, 223, 224, 225, 1000, 300_001};
     for (int length : lengths) {

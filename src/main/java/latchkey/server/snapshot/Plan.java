@@ -8,7 +8,7 @@ import latchkey.feed.Page;
  * What to write, decided from a listing alone. A snapshot that failed, or that someone deleted,
  * therefore shows as a gap, and the next base makes up for it.
  */
-record Plan(boolean increment, boolean base) {
+record Plan(boolean increment, boolean base, boolean mendsAGap) {
   static final int GENERATIONS = 3;
   static final int MAX_INCREMENTS = 100;
 
@@ -41,19 +41,17 @@ record Plan(boolean increment, boolean base) {
         increments++;
       }
     }
+    long mostReplayBytes = Math.max(LEAST_REPLAY_BYTES, baseBytes / REPLAY_COST);
     if (reach == unwritten.reach()) {
-      return new Plan(false, false);
+      return new Plan(false, increments > MAX_INCREMENTS || replayBytes > mostReplayBytes, false);
     }
     if (reach < unwritten.after()) {
-      return new Plan(false, true);
+      return new Plan(false, true, true);
     }
     replayBytes +=
         unwritten.deltas().stream().mapToLong(delta -> delta.length + BYTES_PER_DELTA).sum();
     // The increment is written beside a new base too, so that the older base can stand in for it.
-    return new Plan(
-        true,
-        increments >= MAX_INCREMENTS
-            || replayBytes > Math.max(LEAST_REPLAY_BYTES, baseBytes / REPLAY_COST));
+    return new Plan(true, increments >= MAX_INCREMENTS || replayBytes > mostReplayBytes, false);
   }
 
   /** The snapshots that no generation which is kept needs. */

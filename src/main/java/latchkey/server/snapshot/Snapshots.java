@@ -43,6 +43,7 @@ public final class Snapshots {
   private final Unwritten unwritten = new Unwritten();
   private final AtomicLong pagesRead = new AtomicLong();
   private volatile boolean writing;
+  private int intervalsPutOff;
 
   public Snapshots(Storage storage, Seal seal, PrometheusRegistry metrics) {
     this.storage = storage;
@@ -95,26 +96,34 @@ public final class Snapshots {
 
   /** Call this on the loop that changes the mirror. The writer runs one task at a time at most. */
   public void follow(Mirror mirror, Loop loop, Duration interval, Executor writer) {
+    follow(mirror, loop, interval, writer, Rewrites.AT_ONCE);
+  }
+
+  /** The same, for a server that may share its machine. */
+  public void follow(
+      Mirror mirror, Loop loop, Duration interval, Executor writer, Rewrites rewrites) {
     mirror.listen(unwritten);
     loop.every(
         interval.toMillis(),
         () -> {
+          boolean cpuWasShort = rewrites.cpuIsShort().getAsBoolean();
           if (!writing) {
             writing = true;
             View view = mirror.view();
             Page.Deltas deltas = unwritten.take(view.index());
-            writer.execute(() -> save(view, deltas));
+            writer.execute(() -> save(view, deltas, rewrites, cpuWasShort));
           }
         });
   }
 
-  private void save(View view, Page.Deltas deltas) {
+  private void save(View view, Page.Deltas deltas, Rewrites rewrites, boolean cpuWasShort) {
     try {
       Plan plan = Plan.of(Span.allIn(storage), deltas);
       if (plan.increment()) {
         write(Span.increment(deltas.after(), deltas.reach()), view.level(), Stream.of(deltas));
       }
-      if (plan.base()) {
+      if (plan.base() && rewrites.allow(intervalsPutOff++, plan.mendsAGap(), cpuWasShort)) {
+        intervalsPutOff = 0;
         var image = new Image(view);
         write(
             Span.base(view.index()),

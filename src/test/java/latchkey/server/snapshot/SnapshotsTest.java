@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import latchkey.feed.Delta;
 import latchkey.feed.Image;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotsTest {
   private static final Keyring KEYRING = Keyring.generate(new Random(0));
@@ -46,6 +48,7 @@ class SnapshotsTest {
   private final StillLoop loop = new StillLoop(0);
   private Random random = new Random(1);
   private Mirror mirror;
+  private Rewrites rewrites = Rewrites.AT_ONCE;
 
   static LongStream seeds() {
     return LongStream.range(0, 40);
@@ -105,6 +108,42 @@ class SnapshotsTest {
 
     assertThat(storage.files).containsAllEntriesOf(before).hasSize(before.size() + 1);
     assertThat(storage.files.get("increment-1-2.snapshot").length).isLessThan(200);
+  }
+
+  @Test
+  void aBaseThatOnlyShortensTheReplayWaitsForThisServersTurnAndNothingIsLostMeanwhile()
+      throws IOException {
+    rewrites = new Rewrites(3, () -> false);
+    start(storage);
+    revoke(20_000);
+
+    for (int interval = 0; interval < 3; interval++) {
+      intervalPasses();
+      assertThat(hasABase()).isFalse();
+      assertThat(Union.of(storage, SEAL).view().index()).isEqualTo(mirror.index());
+    }
+    intervalPasses();
+
+    assertThat(hasABase()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 100})
+  void aGapIsMendedOnceThereIsCpuOrAfterAFewIntervalsAnyway(int shortIntervals) {
+    var passed = new AtomicInteger();
+    rewrites = new Rewrites(3, () -> passed.getAndIncrement() < shortIntervals);
+    start(storage);
+    mirror.jumpTo(mirror.next(revocations(1)).view());
+
+    while (!hasABase() && passed.get() < 100) {
+      intervalPasses();
+    }
+
+    assertThat(passed).hasValue(1 + Math.min(shortIntervals, 3 + Rewrites.MOST_INTERVALS_FOR_CPU));
+  }
+
+  private boolean hasABase() {
+    return storage.files.keySet().stream().anyMatch(name -> name.startsWith("base"));
   }
 
   @Test
@@ -211,7 +250,7 @@ class SnapshotsTest {
     var snapshots = new Snapshots(where, SEAL, metrics);
     mirror = new Mirror();
     mirror.jumpTo(snapshots.restore());
-    snapshots.follow(mirror, loop, Duration.ofSeconds(30), Runnable::run);
+    snapshots.follow(mirror, loop, Duration.ofSeconds(30), Runnable::run, rewrites);
     return mirror.view();
   }
 

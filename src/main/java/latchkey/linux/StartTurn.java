@@ -1,0 +1,122 @@
+package latchkey.linux;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * A server's turn to start. A machine has one for each CPU. Without turns, hundreds of starts would
+ * all end late, and would starve the members and servers that already answer.
+ *
+ * <p>A turn is the name of an abstract Unix socket, so it needs no shared folder and ends with its
+ * process. Nothing is ever sent over it. Any process could take the names, so waiting is bounded.
+ */
+public final class StartTurn implements AutoCloseable {
+  /** A holder that takes this long is probably paused. */
+  private static final Duration HOLDER_PATIENCE = Duration.ofSeconds(10);
+
+  /** The whole wait is at most this many times that. */
+  private static final int MOST_PATIENCES = 6;
+
+  /** After a holder has just gone, or does not listen yet. */
+  private static final long RETRY_US = 5000;
+
+  private static final short AF_UNIX = 1;
+  private static final int SOCK_STREAM = 1;
+  private static final int MOST_CPUS = 8192;
+
+  private final Linux linux = new Linux();
+  private final Arena arena = Arena.ofAuto();
+  private int held = -1;
+
+  private StartTurn() {}
+
+  /** Blocks until one of the CPUs that this process may use has no other start. */
+  public static StartTurn await() {
+    return await("latchkey-start-", allowedCpus(), HOLDER_PATIENCE);
+  }
+
+  static StartTurn await(String prefix, int[] cpus, Duration patience) {
+    var turn = new StartTurn();
+    var names = new MemorySegment[cpus.length];
+    for (int i = 0; i < cpus.length; i++) {
+      names[i] = turn.address(prefix + cpus[i]);
+    }
+    long endNs = System.nanoTime() + MOST_PATIENCES * patience.toNanos();
+    boolean moving = true;
+    while (!turn.takeAny(names) && moving && System.nanoTime() < endNs) {
+      moving = turn.awaitEndOf(names[ThreadLocalRandom.current().nextInt(names.length)], patience);
+    }
+    return turn;
+  }
+
+  synchronized boolean isHeld() {
+    return held >= 0;
+  }
+
+  /** Passes the turn on. Any thread may call it, and more than once. */
+  @Override
+  public synchronized void close() {
+    if (isHeld()) {
+      linux.call(Call.CLOSE, held);
+      held = -1;
+    }
+  }
+
+  private synchronized boolean takeAny(MemorySegment[] names) {
+    int socket = open();
+    for (MemorySegment name : names) {
+      if (linux.call(Call.BIND, socket, name.address(), name.byteSize()) == 0) {
+        linux.call(Call.LISTEN, socket, Integer.MAX_VALUE, 0);
+        held = socket;
+        return true;
+      }
+    }
+    linux.call(Call.CLOSE, socket);
+    return false;
+  }
+
+  /** The holder never accepts, so the connection becomes readable when its socket closes. */
+  private boolean awaitEndOf(MemorySegment name, Duration patience) {
+    long endNs = System.nanoTime() + patience.toNanos();
+    int socket = open();
+    int connected = linux.call(Call.CONNECT, socket, name.address(), name.byteSize());
+    if (connected == 0) {
+      new Nap().take(NANOSECONDS.toMicros(patience.toNanos()), List.of(socket));
+    } else {
+      new Nap().take(RETRY_US, List.of());
+    }
+    linux.call(Call.CLOSE, socket);
+    return (connected == 0 || connected == -Linux.ECONNREFUSED) && System.nanoTime() < endNs;
+  }
+
+  /** Where Unix sockets are forbidden, every call on the result fails, and nobody waits. */
+  private int open() {
+    return linux.call(Call.SOCKET, AF_UNIX, SOCK_STREAM | Linux.NONBLOCK_CLOEXEC, 0);
+  }
+
+  private MemorySegment address(String name) {
+    byte[] path = ("\0" + name).getBytes(US_ASCII);
+    MemorySegment address = arena.allocate((long) Short.BYTES + path.length, Short.BYTES);
+    address.asByteBuffer().order(ByteOrder.nativeOrder()).putShort(AF_UNIX).put(path);
+    return address;
+  }
+
+  static int[] allowedCpus() {
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocate(JAVA_LONG, MOST_CPUS / Long.SIZE);
+      Linux.checked(
+          "sched_getaffinity",
+          new Linux().call(Call.SCHED_GETAFFINITY, 0, mask.byteSize(), mask.address()));
+      return BitSet.valueOf(mask.toArray(JAVA_LONG)).stream().toArray();
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package latchkey.linux;
+
+import static java.util.concurrent.CompletableFuture.runAsync;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class StartTurnTest {
+  private static final Duration LONG = Duration.ofMinutes(1);
+  private static final Duration BRIEF = Duration.ofMillis(20);
+
+  private final String prefix = "latchkey-test-" + UUID.randomUUID();
+
+  @Test
+  void manyStartsAllGetATurnAndNoMoreAtOnceThanThereAreCpus() {
+    var inside = new AtomicInteger();
+    Runnable start =
+        () -> {
+          try (var turn = StartTurn.await(prefix, new int[] {0, 1, 2}, LONG)) {
+            assertThat(turn.isHeld()).isTrue();
+            assertThat(inside.incrementAndGet()).isLessThanOrEqualTo(3);
+            LockSupport.parkNanos(3_000_000);
+            inside.decrementAndGet();
+          }
+        };
+
+    var starts =
+        Stream.generate(() -> runAsync(start, Thread.ofPlatform()::start))
+            .limit(40)
+            .toArray(CompletableFuture<?>[]::new);
+
+    assertThat(CompletableFuture.allOf(starts)).succeedsWithin(LONG.dividedBy(2));
+  }
+
+  @Test
+  void aStuckHolderStopsNoStartAndHoldsNoOtherCpusTurn() {
+    try (var stuck = StartTurn.await(prefix, new int[] {0}, LONG);
+        var behind = StartTurn.await(prefix, new int[] {0}, BRIEF);
+        var beside = StartTurn.await(prefix, new int[] {0, 1}, BRIEF)) {
+      assertThat(stuck.isHeld()).isTrue();
+      assertThat(behind.isHeld()).isFalse();
+      assertThat(beside.isHeld()).isTrue();
+    }
+  }
+
+  @Test
+  void thisProcessHasSomeCpus() {
+    assertThat(StartTurn.allowedCpus()).isNotEmpty();
+  }
+}
