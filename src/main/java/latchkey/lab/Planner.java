@@ -54,7 +54,7 @@ final class Planner {
             List.of(Keeper.class.getName(), lab.dir().toString()));
     processes.put(Keeper.ID, new Plan.Launch(keeper, null));
     for (Identity process : cluster) {
-      processes.put(process.id(), launch(process, lab, options, cluster.size()));
+      processes.put(process.id(), launch(process, lab, options, cluster));
     }
     List<String> memberJava =
         command(
@@ -98,10 +98,27 @@ final class Planner {
     return Math.clamp(Math.ceilDiv(2 * cpus, processes), 1, cpus);
   }
 
-  private static Plan.Launch launch(
-      Identity process, LabFolder lab, LabOptions options, int processes) throws IOException {
+  /**
+   * Any one region may get all the load, so its servers share at least half of the machine. With
+   * less, their device threads are full while a third of the CPUs are idle.
+   */
+  private static int cpusOf(Identity process, List<Identity> cluster) {
+    if (process.kind() != Kind.SERVER) {
+      return cpusEach(cluster.size());
+    }
+    long servers =
+        cluster.stream()
+            .filter(it -> it.kind() == Kind.SERVER && it.region().equals(process.region()))
+            .count();
+    return (int)
+        Math.max(
+            cpusEach(cluster.size()), Runtime.getRuntime().availableProcessors() / (2 * servers));
+  }
 
-    String server = processes > CROWD ? "crowded" : "server";
+  private static Plan.Launch launch(
+      Identity process, LabFolder lab, LabOptions options, List<Identity> cluster)
+      throws IOException {
+    String server = cluster.size() > CROWD ? "crowded" : "server";
     String usual = process.kind() == Kind.SERVER ? server : "member";
     String flags = options.isBrief() ? "command" : usual;
     Cache cache = process.kind() == Kind.SERVER ? Cache.SERVER : Cache.GENERAL;
@@ -112,7 +129,7 @@ final class Planner {
             options.pins(),
             process.id(),
             JavaCommand.forRole(flags, cache),
-            cpusEach(processes),
+            cpusOf(process, cluster),
             List.of()));
   }
 
