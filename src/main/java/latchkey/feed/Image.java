@@ -19,8 +19,10 @@ import latchkey.model.Lineage;
 import latchkey.model.Lineages;
 import latchkey.model.LostHistory;
 import latchkey.model.Marks;
+import latchkey.model.PackedEstate;
 import latchkey.model.Prefix;
 import latchkey.wire.Codec;
+import latchkey.wire.Level;
 import latchkey.wire.Since;
 
 /**
@@ -60,9 +62,16 @@ public final class Image {
 
     @Since(4)
     record LostAddresses(List<Prefix> addresses) implements Content {}
+
+    @Since(5)
+    record Pieces(List<PackedEstate.Piece> pieces) implements Content {}
+
+    @Since(5)
+    record Counts(List<PackedEstate.Count> counts) implements Content {}
   }
 
   private static final Codec<Content> CODEC = Codec.labelled(Content.class);
+  private static final int PACKED_SINCE = Level.of(Content.Pieces.class);
   private static final int RECORDS_PER_PART = 2000;
   private static final int LONGS_PER_PART = 32_768;
   private static final int ROLES_PER_PART = 4;
@@ -78,8 +87,17 @@ public final class Image {
     Estate estate = view.estate();
     parts.add(
         () -> new Content.Horizon(view.marks().horizon(), view.chain(), view.growths().all()));
-    addEdits(estate.accounts().buckets(), account -> account.edits().stream());
-    addEdits(estate.devices().buckets(), device -> Stream.of(new Edit.PutDevice(device)));
+    if (level >= PACKED_SINCE) {
+      parts.add(() -> new Content.Counts(PackedEstate.countsOf(estate)));
+      cut(
+          PackedEstate.piecesOf(estate, level),
+          PackedEstate.Unpacked::entries,
+          RECORDS_PER_PART,
+          some -> new Content.Pieces(some.stream().map(it -> it.piece().get()).toList()));
+    } else {
+      addEdits(estate.accounts().buckets(), account -> account.edits().stream());
+      addEdits(estate.devices().buckets(), device -> Stream.of(new Edit.PutDevice(device)));
+    }
     List<Edit> roles =
         estate.policy().roles().values().stream().<Edit>map(Edit.PutRole::new).toList();
     cut(roles, _ -> 1, ROLES_PER_PART, Content.Edits::new);
@@ -124,11 +142,13 @@ public final class Image {
     return IntStream.range(0, parts.size()).mapToObj(this::part).toList();
   }
 
-  /** The view that all these parts, in order, are the image of. */
+  /** The view that all these parts, in order, are the image of. Every record is checked now. */
   public static View assemble(List<Page.Part> parts) {
     var assembly = new Assembly(parts.getFirst());
     parts.forEach(assembly::add);
-    return assembly.done();
+    View view = assembly.done();
+    PackedEstate.decodeAll(view.estate());
+    return view;
   }
 
   /** A view in the making. It takes an image's parts in order, and keeps none of their bytes. */
@@ -136,6 +156,7 @@ public final class Image {
     final long index;
     private final int level;
     private final EstateEditor editor = new EstateEditor(Estate.EMPTY);
+    private final PackedEstate packed;
     private final List<Marks.Standing> standings = new ArrayList<>();
     private final List<long[]> credentials = new ArrayList<>();
     private final Map<Long, List<List<Edit>>> staged = new TreeMap<>();
@@ -151,6 +172,7 @@ public final class Image {
     Assembly(Page.Part first) {
       index = first.index();
       level = Codec.levelOf(first.bytes());
+      packed = new PackedEstate(level);
     }
 
     int added() {
@@ -161,6 +183,8 @@ public final class Image {
       switch (CODEC.decode(part.bytes())) {
         case Content.Horizon content -> head = content;
         case Content.Edits content -> content.edits().forEach(editor::apply);
+        case Content.Pieces content -> content.pieces().forEach(packed::add);
+        case Content.Counts content -> content.counts().forEach(packed::add);
         case Content.Standings content -> standings.addAll(content.standings());
         case Content.Credentials content -> credentials.addAll(content.buckets());
         case Content.Inheritors content -> lineages.addAll(content.lineages());
@@ -176,10 +200,11 @@ public final class Image {
 
     View done() {
       Marks marks = Marks.of(head.horizon(), standings, Fingerprints.ofBuckets(credentials));
+      Estate estate = editor.done().with(Lineages.of(lineages, vacated, former));
       return new View(
           index,
           level,
-          editor.done().with(Lineages.of(lineages, vacated, former)),
+          level >= PACKED_SINCE ? packed.with(estate) : estate,
           marks,
           staged,
           head.chain(),

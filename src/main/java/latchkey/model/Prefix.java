@@ -90,6 +90,17 @@ public record Prefix(long high, long low, int length) {
     return text + (length == MAX_LENGTH ? "" : "/" + (length - (isIpv4() ? MAPPED_LENGTH : 0)));
   }
 
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Prefix it && it.high == high && it.low == low && it.length == length;
+  }
+
+  /** Spelt out because images store it. It is what Java 25 gives a record. */
+  @Override
+  public int hashCode() {
+    return (Long.hashCode(high) * 31 + Long.hashCode(low)) * 31 + length;
+  }
+
   private boolean isIpv4() {
     return high == 0 && (low >>> 32) == (MAPPED >>> 32);
   }

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * An immutable map, of which an edited copy costs only the buckets that the edit touches.
  *
  * <p>A key's hash code must be the same in every process, so that equal tables have equal buckets.
+ * Images store those buckets and hash codes; see {@link Packed}.
  */
 public final class Table<K, V> {
   private static final int BUCKET_BITS = 10;
@@ -28,6 +30,20 @@ public final class Table<K, V> {
     return new Table<>(new ArrayList<>(Collections.nCopies(1 << BUCKET_BITS, Map.of())));
   }
 
+  /** The table whose {@link #filledBuckets} were packed into these. */
+  static <K, V> Table<K, V> unpacking(
+      List<Packed> packed, int level, Function<byte[], Map.Entry<K, V>> decode) {
+    Table<K, V> table = empty();
+    for (Packed bucket : packed) {
+      table.buckets.set(bucketOfHash(bucket.hashAt(0)), new PackedMap<>(bucket, level, decode));
+    }
+    return table;
+  }
+
+  List<Map<K, V>> filledBuckets() {
+    return buckets.stream().filter(bucket -> !bucket.isEmpty()).toList();
+  }
+
   public @Nullable V get(K key) {
     return buckets.get(bucketOf(key)).get(key);
   }
@@ -38,7 +54,7 @@ public final class Table<K, V> {
 
   /** Every value, in groups that are the same for equal tables. Nobody may change them. */
   public List<Collection<V>> buckets() {
-    return buckets.stream().filter(bucket -> !bucket.isEmpty()).map(Map::values).toList();
+    return filledBuckets().stream().map(Map::values).toList();
   }
 
   /** The values that the other has not, at the cost of the buckets that the two do not share. */
@@ -57,7 +73,11 @@ public final class Table<K, V> {
   }
 
   private static int bucketOf(Object key) {
-    return (key.hashCode() * 0x9e3779b9) >>> (Integer.SIZE - BUCKET_BITS);
+    return bucketOfHash(key.hashCode());
+  }
+
+  static int bucketOfHash(int hash) {
+    return (hash * 0x9e3779b9) >>> (Integer.SIZE - BUCKET_BITS);
   }
 
   /** Makes one edited copy. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import latchkey.feed.ImageFuzzer;
 import latchkey.link.FrameFuzzer;
 import latchkey.radius.ResponderFuzzer;
 import latchkey.server.snapshot.SnapshotFuzzer;
@@ -38,6 +39,7 @@ class FuzzTest {
         ResponderFuzzer.class,
         FrameFuzzer.class,
         MessageFuzzer.class,
+        ImageFuzzer.class,
         SnapshotFuzzer.class
       })
   void noInputBreaksAParser(Class<? extends Target> target) throws Exception {
