@@ -75,11 +75,12 @@ sealed interface Lines permits FirstLevelLines, CountedLines, NamedLines {
   /** The shard has ended its unspent tokens, since it may have forgotten logins. */
   default void mayHaveMissedLogins(long newestMint) {}
 
-  /** Shells may be open that this state lacks. No mark up to this index hit one. */
-  default void stateLost(long markIndexBefore, long nowMs) {}
-
-  /** The shard is known to have gone back to a state that it had at this index. */
-  default void wentBackTo(long markIndex) {}
+  /**
+   * Shells may be open that this state lacks. No mark up to this index hit one.
+   *
+   * @param proven false if it may have been only a loss of power
+   */
+  default void stateLost(long markIndexBefore, boolean proven, long nowMs) {}
 
   /** Null at the first feature level, which has no growth. */
   default @Nullable Freight freight() {

@@ -43,7 +43,7 @@ final class NamedLines implements Lines, Lines.Freight {
   private final Home home;
   private final Mirror mirror;
   private final Upkeep upkeep;
-  private Loss loss = new Loss(0, 0, 0);
+  private Loss loss = Loss.NONE;
 
   NamedLines(Home home) {
     this.home = home;
@@ -159,15 +159,12 @@ final class NamedLines implements Lines, Lines.Freight {
   }
 
   @Override
-  public void stateLost(long markIndexBefore, long nowMs) {
-    // The time tells this loss from any other, also from one that the shard has forgotten.
-    share(new Loss(Math.max(loss.block() + 1, nowMs), markIndexBefore, nowMs));
+  public void stateLost(long markIndexBefore, boolean proven, long nowMs) {
+    loss = loss.andAnother(markIndexBefore, proven, nowMs);
     book.noteEveryDevice(markIndexBefore, nowMs);
-  }
-
-  @Override
-  public void wentBackTo(long markIndex) {
-    book.wentBackTo(markIndex);
+    if (proven) {
+      book.wentBackTo(markIndexBefore);
+    }
   }
 
   @Override
@@ -212,14 +209,14 @@ final class NamedLines implements Lines, Lines.Freight {
   @Override
   public FrozenPart freeze() {
     return FrozenPart.all(
-        FrozenPart.ofLongs(loss.block(), loss.markIndex(), loss.atMs()),
+        FrozenPart.ofLongs(loss.block(), loss.markIndex(), loss.atMs(), loss.provenAtMs()),
         upkeep.freeze(),
         book.freeze());
   }
 
   @Override
   public void restore(DataInputStream in, int version) throws IOException {
-    loss = new Loss(in.readLong(), in.readLong(), in.readLong());
+    loss = new Loss(in.readLong(), in.readLong(), in.readLong(), in.readLong());
     upkeep.restore(in);
     book.restore(in);
   }

@@ -180,7 +180,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.ReadLines(long markIndex, List<Line> lines) ->
           atIndex(markIndex, () -> completedFuture(liveAmong(lines, markIndex)));
       case StoreRequest.ConfirmLines(StoreRequest.ReadLines(long markIndex, List<Line> lines)) ->
-          atIndex(markIndex, replica::barrier).thenApply(_ -> read(lines, markIndex, _ -> true));
+          atIndex(markIndex, () -> confirm(lines, markIndex));
       case StoreRequest.Account(long markIndex, StoreCommand.Account account) ->
           atIndex(markIndex, () -> replica.submit(account));
       case StoreRequest.ReadBusyLines(long markIndex, long before) ->
@@ -376,6 +376,15 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     if (!uses.isEmpty()) {
       var _ = replica.submit(new StoreCommand.Account(uses));
     }
+  }
+
+  /** A deposed leader may not know of a new login, and a device may be on its way here. */
+  private CompletableFuture<LiveLines> confirm(List<Line> lines, long markIndex) {
+    return importer
+        .await(
+            () -> lines.stream().map(Line::device).noneMatch(state.transfers::awaits), PATIENCE_MS)
+        .thenCompose(_ -> replica.barrier())
+        .thenApply(_ -> read(lines, markIndex, _ -> true));
   }
 
   private LiveLines read(List<Line> lines, long markIndex, Predicate<LineSummary> wanted) {

@@ -228,7 +228,7 @@ final class StoreState implements StateMachine<StoreCommand> {
     outages
         .endDoubt(end.toMs())
         .filter(_ -> end.mayHaveLost())
-        .ifPresent(outage -> allowForLostShells(outage.markIndex()));
+        .ifPresent(outage -> allowForLostShells(outage.markIndex(), false));
   }
 
   /** Spends, marks and promises may be gone: trust none of them until it is learnt afresh. */
@@ -236,16 +236,16 @@ final class StoreState implements StateMachine<StoreCommand> {
     outages.clear();
     tokens.dropUnspent();
     lines.mayHaveMissedLogins(tokens.newestMint());
-    lines.wentBackTo(markIndexBefore);
-    allowForLostShells(markIndexBefore);
+
+    allowForLostShells(markIndexBefore, true);
     promises.forget();
     confirmedAtMs = 0;
   }
 
-  private void allowForLostShells(long markIndexBefore) {
+  private void allowForLostShells(long markIndexBefore, boolean proven) {
     tokens.doubtNames();
     transfers.stateLost();
-    lines.stateLost(markIndexBefore, nowMs);
+    lines.stateLost(markIndexBefore, proven, nowMs);
   }
 
   @Override
@@ -303,7 +303,7 @@ final class StoreState implements StateMachine<StoreCommand> {
     if (next != null) {
       // The first level keeps no note of a loss, and a shard on empty disks starts at that level.
       if (overridden && lines.freight() == null) {
-        next.stateLost(0, nowMs);
+        next.stateLost(0, true, nowMs);
         transfers.stateLost();
       }
       lines = next;

@@ -101,7 +101,7 @@ final class Tokens {
   private static final long RECEIPT_LIFETIME_MS = 65_000;
 
   /** Far more than the clocks of two groups may differ by. */
-  private static final long FORWARDING_SLACK_MS = 60_000;
+  static final long CLOCK_SLACK_MS = 60_000;
 
   private static final Codec<Forwarded> FORWARDED = Codec.of(Forwarded.class);
 
@@ -204,7 +204,7 @@ final class Tokens {
   List<Unspent> send(Predicate<String> devices, int shard, Growth.Step step) {
     List<Unspent> sent = drop(devices);
     for (Unspent token : sent) {
-      long untilMs = token.expiresAtMs() + RECEIPT_LIFETIME_MS + FORWARDING_SLACK_MS;
+      long untilMs = token.expiresAtMs() + RECEIPT_LIFETIME_MS + CLOCK_SLACK_MS;
       forwarded.put(token.hash(), new Forwarded(token.hash(), shard, step, untilMs));
     }
     return sent;

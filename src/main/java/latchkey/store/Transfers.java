@@ -218,7 +218,7 @@ final class Transfers {
       // This shard once said that it had them, and their sender has let them go.
       received = Math.min(own.done(), end(own));
       inDoubt = true;
-      distrust(0, nowMs);
+      distrust(0, true, nowMs);
     }
     if (!outgoing.isEmpty() && !outgoing.getFirst().step().equals(underWay(latest))) {
       outgoing = List.of();
@@ -262,19 +262,25 @@ final class Transfers {
     }
     if (inDoubt) {
       inDoubt = false;
-      distrust(loss().markIndex(), nowMs);
+      boolean proven = parcel.leftAtMs() < loss().lastProvenAtMs() + Tokens.CLOCK_SLACK_MS;
+      if (proven || parcel.leftAtMs() < restartedAtMs || !tellsLossesApart()) {
+        distrust(loss().markIndex(), proven, nowMs);
+      }
     }
   }
 
   /** The sender has found out that it had lost state before it packed the last step, or since. */
   void allowFor(Loss senders, long nowMs) {
     if (!hasAllowedFor(senders) || mayHaveServedAgain(senders)) {
+      long provenAtMs = senders.lastProvenAtMs();
+      boolean proven =
+          provenAtMs > 0 && allowedFor.stream().noneMatch(it -> it.lastProvenAtMs() == provenAtMs);
       if (Feature.CAUTIOUS_RESTORES.isOnAt(mirror.level())) {
         allowedFor.add(senders);
       }
       sendersLoss = senders.block();
       freight().share(senders);
-      distrust(senders.markIndex(), nowMs);
+      distrust(senders.markIndex(), proven, nowMs);
     }
   }
 
@@ -380,10 +386,17 @@ final class Transfers {
     return growth.begun() > growth.done() ? growth.step(growth.done()) : Growth.Step.NONE;
   }
 
-  private void distrust(long markIndexBefore, long nowMs) {
-    tokens.dropUnspent();
+  private boolean tellsLossesApart() {
+    return Feature.LOGIN_NAMES.isOnAt(mirror.level());
+  }
+
+  /** A shard that only may have lost state ended its tokens as it restarted, before any left it. */
+  private void distrust(long markIndexBefore, boolean proven, long nowMs) {
+    if (proven || !tellsLossesApart()) {
+      tokens.dropUnspent();
+    }
     lines.get().mayHaveMissedLogins(tokens.newestMint());
-    lines.get().stateLost(markIndexBefore, nowMs);
+    lines.get().stateLost(markIndexBefore, proven, nowMs);
   }
 
   private Lines.Freight freight() {

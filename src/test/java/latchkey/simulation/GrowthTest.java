@@ -43,7 +43,6 @@ import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
-import latchkey.testing.KnownIssue;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
 
@@ -76,10 +75,10 @@ class GrowthTest {
       assertThat(unspent.get(at).redeem()).isEqualTo(ACCEPTED);
       assertThat(world.region(EAST).redeem(unspent.get(at))).isEqualTo(ACCEPTED);
       assertThat(west.reuse(unspent.get(at)).redeem()).isEqualTo(ALREADY_USED);
-      assertThat(west.logIn(again, devices.get(at)).name()).isEqualTo(DEPLOY + "+1");
+      assertThat(west.logIn(again, devices.get(at)).run("show version")).isEqualTo(PERMITTED);
       assertThat(revoked.get(at).run("show version")).isEqualTo(REVOKED);
       revoked.get(at).stop();
-      assertThat(west.connect(again, devices.get(at)).name()).isEqualTo(DEPLOY);
+      assertThat(revoked.get(at).another().exec()).isEqualTo(REVOKED);
     }
   }
 
@@ -306,7 +305,6 @@ class GrowthTest {
   }
 
   /** Level 3 keeps nothing that tells this from the harmless loss of the next test. */
-  @KnownIssue
   @InWorlds
   void norIfTheRestoreWasAtThatLevelToo(long seed) {
     World world = atTheThirdLevel(seed);
@@ -355,14 +353,12 @@ class GrowthTest {
   }
 
   @InWorlds
-  @KnownIssue
   void soDoesItsNewShard(long seed) {
     assertThat(redeemAfterALateLoss(World.withSpareShards(seed, 1), true)).containsOnly(ACCEPTED);
   }
 
   /** A shard tells of its losses as one, which begins where the earliest did. */
   @InWorlds
-  @KnownIssue
   void alsoIfTheSenderHadCountedALossBeforeTheGrowth(long seed) {
     var world = World.withSpareShards(seed, 1);
     world.witness(WEST).forEach(Member::cutPower);
@@ -375,7 +371,6 @@ class GrowthTest {
 
   /** It counts its loss while its own step waits for that of the shard before it. */
   @InWorlds
-  @KnownIssue
   void aNewShardThatHasLostPowerKeepsTheTokensThatComeAfterwards(long seed) {
     var world = World.withSpareShards(seed, 2);
     var west = world.region(WEST);
@@ -529,11 +524,12 @@ class GrowthTest {
 
     assertThat(unspent.stream().map(Shell::redeem)).containsOnly(Outcome.ACCEPTED);
     assertThat(west.revoke(DEPLOY)).isEqualTo(SAVED);
-    assertThat(west.logIn(DEPLOY, moved(world, devices).getFirst()).name()).isEqualTo(DEPLOY);
+    assertThat(west.logIn(DEPLOY, moved(world, devices).getFirst()).run("show version"))
+        .isEqualTo(PERMITTED);
   }
 
   @InWorlds
-  void aRenamedDeviceInheritsFromARecordThatHasMoved(long seed) {
+  void aRenameEndsTheLoginsOfARecordThatHasMoved(long seed) {
     var world = World.withSpareShards(seed, 2);
     var west = world.region(WEST);
     List<Shell> shells = logInEverywhere(world, BACKUP);
@@ -555,7 +551,7 @@ class GrowthTest {
     for (int at = 0; at < DEVICES; at++) {
       Shell next =
           west.open(west.connect(job, renamed.get(at), shells.get(at).login().box(), "next"));
-      assertThat(next.name()).isEqualTo(BACKUP + "+1");
+      assertThat(next.run("show version")).isEqualTo(PERMITTED);
       assertThat(shells.get(at).run("show version").isYes()).isFalse();
     }
   }
@@ -622,7 +618,7 @@ class GrowthTest {
     var again = west.signIn(BACKUP);
     for (Shell shell : shells) {
       assertThat(west.logIn(again, shell.mint().device()).run("show version")).isEqualTo(PERMITTED);
-      assertThat(shell.run("show version")).isIn(REVOKED, BARRED);
+      assertThat(shell.run("show version")).isIn(REVOKED, BARRED, Outcome.NO_LOGIN);
     }
   }
 

@@ -26,7 +26,7 @@ class ListingsTest {
       new Edit.PutDevice(Population.device(BOX.name(), BOX.prefix(), WEST, BOX.platform()));
 
   @InWorlds
-  void aMoveBetweenTwoPagesIsNamed(long seed) {
+  void aMoveBetweenTwoPagesHidesNoLogin(long seed) {
     var world = World.threeRegions(seed);
     world.region(EAST).logIn(BACKUP, BOX);
     Roster.Page page = page(world, "", world.layout().shardsIn(WEST.number()));
@@ -35,14 +35,16 @@ class ListingsTest {
     assertThat(world.region(CENTRAL).apply(MOVE)).isEqualTo(SAVED);
     world.runFor(ofSeconds(3));
 
-    assertThat(page(world, page.next(), 100).unanswered()).containsExactly(WEST.label());
+    Roster.Page rest = page(world, page.next(), 100);
+    assertThat(rest.unanswered()).isEmpty();
+    assertThat(users(rest)).containsExactly(BACKUP);
     Roster.Page anew = page(world, "", 100);
     assertThat(anew.unanswered()).isEmpty();
     assertThat(anew.parts().stream().flatMap(part -> part.page().logins().stream())).hasSize(1);
   }
 
   @InWorlds
-  void soIsARegionWhoseNewRecordTakesARemovedOnesAddress(long seed) {
+  void norDoesANewRecordThatTakesARemovedOnesAddress(long seed) {
     var world = World.threeRegions(seed);
     world.region(EAST).logIn(BACKUP, BOX);
     assertThat(world.region(CENTRAL).apply(new Edit.RemoveDevice(BOX.name()))).isEqualTo(SAVED);
@@ -53,14 +55,16 @@ class ListingsTest {
     assertThat(world.region(CENTRAL).apply(heir)).isEqualTo(SAVED);
     world.runFor(ofSeconds(3));
 
-    assertThat(page(world, page.next(), 100).unanswered()).containsExactly(WEST.label());
+    Roster.Page rest = page(world, page.next(), 100);
+    assertThat(rest.unanswered()).isEmpty();
+    assertThat(users(rest)).containsExactly(BACKUP);
     Roster.Page anew = page(world, "", 100);
     assertThat(anew.unanswered()).isEmpty();
     assertThat(users(anew)).containsExactly(BACKUP);
   }
 
   @InWorlds
-  void aDeviceThatIsRemovedBeforeItsHandOverIsListedThroughout(long seed) {
+  void aDeviceThatIsMovedAndRemovedInACutIsListedByItsFormerRegion(long seed) {
     var world = World.threeRegions(seed);
     world.region(EAST).logIn(BACKUP, BOX);
     world.cutOff(EAST);
@@ -68,7 +72,7 @@ class ListingsTest {
     assertThat(world.region(CENTRAL).apply(MOVE)).isEqualTo(SAVED);
     assertThat(world.region(CENTRAL).apply(new Edit.RemoveDevice(BOX.name()))).isEqualTo(SAVED);
     world.runFor(ofSeconds(3));
-    assertThat(users(page(world, "", 100))).containsExactly("");
+    assertThat(page(world, "", 100).unanswered()).containsExactly(EAST.label());
 
     world.heal();
     world.runFor(ofSeconds(15));
@@ -77,7 +81,7 @@ class ListingsTest {
   }
 
   @InWorlds
-  void aBoxThatHasLeftItsNetworkIsListedOnlyUnderItsOwnRecord(long seed) {
+  void aBoxThatHasLeftItsNetworkIsListedOnceAndFoundUnderItsOwnRecord(long seed) {
     var world = World.threeRegions(seed);
     Device ring = Population.network(EAST, Platform.NXOS);
     world.region(EAST).logIn(BACKUP, ring);
@@ -93,7 +97,9 @@ class ListingsTest {
     assertThat(users(page(world, first.next(), 100))).containsExactly(BACKUP);
     assertThat(page(world, "", 100).parts().stream().flatMap(it -> it.page().logins().stream()))
         .extracting(row -> row.login().line().device())
-        .containsExactly("own");
+        .containsExactly(ring.name());
+    assertThat(users(page(world, new LoginQuery("", "own", false), "", 100)))
+        .containsExactly(BACKUP);
   }
 
   private static List<String> users(Roster.Page page) {
@@ -106,7 +112,10 @@ class ListingsTest {
   }
 
   private static Roster.Page page(World world, String after, int limit) {
-    var query = new LoginQuery(BACKUP, "", false);
+    return page(world, new LoginQuery(BACKUP, "", false), after, limit);
+  }
+
+  private static Roster.Page page(World world, LoginQuery query, String after, int limit) {
     Roster roster = world.region(CENTRAL).server().broker().roster();
     String admin = Population.adminSignIn().credential(Population.KEYRING);
     var page = roster.list(admin, query, 0, after, limit, "desk");

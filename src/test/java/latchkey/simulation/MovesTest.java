@@ -5,7 +5,6 @@ import static latchkey.simulation.world.Outcome.BARRED;
 import static latchkey.simulation.world.Outcome.CONFLICT;
 import static latchkey.simulation.world.Outcome.DONE;
 import static latchkey.simulation.world.Outcome.NO_LOGIN;
-import static latchkey.simulation.world.Outcome.NO_STORE;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.SAVED;
@@ -17,7 +16,6 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.Edit;
@@ -34,38 +32,11 @@ import latchkey.simulation.world.World;
 import latchkey.store.LoginPage;
 import latchkey.store.shells.Whereabouts;
 
-/** Edits of the inventory that meet a late server, a late hand-over or a long cut. */
+/** Edits of the inventory that meet a late server or a long cut. */
 class MovesTest {
   private static final String COMMAND = "show version";
   private static final Prefix FIRST = Prefix.parse("192.0.2.1");
   private static final Prefix SECOND = Prefix.parse("192.0.2.2");
-
-  @InWorlds
-  void anExecThatIsCountedJustBeforeARenameIsNotDeniedForTheNewName(long seed) {
-    var world = World.threeRegions(seed);
-    // The rename must not take the slow path, or it could not overtake the exec's answer.
-    while (world.leaderOf(world.directory()).region() == WEST) {
-      world.leaderOf(world.directory()).restart();
-    }
-    world.awaitServing();
-    Client west = world.server(WEST, 0);
-    var first = west.logIn(BACKUP, SWITCH);
-    world.runFor(ofSeconds(2));
-    Device renamed = Population.device("renamed", SWITCH.prefix(), WEST, SWITCH.platform());
-    var rename =
-        world
-            .history()
-            .edits(List.of(new Edit.RemoveDevice(SWITCH.name()), new Edit.PutDevice(renamed)));
-    Server far = world.region(EAST).server();
-    assertThat(first.runAt(far, COMMAND).await()).isEqualTo(PERMITTED);
-    world.network().setExtraDelay(Region.ALL.indexOf(WEST), Region.ALL.indexOf(EAST), 700);
-
-    var exec = first.another().execAt(far);
-    rename.sendTo(far);
-
-    assertThat(exec.await()).isEqualTo(PERMITTED);
-    assertThat(far.view().estate().devices().get("renamed")).isNotNull();
-  }
 
   @InWorlds
   void aServerThatSleptThroughASwapAsksAboutTheRightBox(long seed) {
@@ -92,7 +63,7 @@ class MovesTest {
   }
 
   @InWorlds
-  void aStopThatComesBeforeTheHandOverGivesThePlainNameBackAfterIt(long seed) {
+  void aMoveInACutRetiresNoPlainName(long seed) {
     var world = World.threeRegions(seed);
     Client east = world.region(EAST);
     Shell before = world.region(WEST).logIn(BACKUP, SWITCH);
@@ -102,11 +73,11 @@ class MovesTest {
     world.heal();
     world.runFor(ofSeconds(10));
 
-    assertThat(east.logIn(BACKUP, moved).name()).isEqualTo(BACKUP);
+    assertThat(east.logIn(BACKUP, moved).mint().attempt().value().standingUser()).isEqualTo(BACKUP);
   }
 
   @InWorlds
-  void aDeviceThatIsRenamedManyTimesInACutInheritsOnceItHeals(long seed) {
+  void aDeviceThatIsRenamedManyTimesInACutRevivesNoShell(long seed) {
     var world = World.threeRegions(seed);
     Client east = world.region(EAST);
     Shell before = world.region(WEST).logIn(BACKUP, SWITCH);
@@ -121,8 +92,8 @@ class MovesTest {
     world.heal();
     world.runFor(ofSeconds(15));
 
-    assertThat(east.logIn(BACKUP, now).name()).isEqualTo(BACKUP + "+1");
-    assertThat(east.run(before, COMMAND)).isIn(REVOKED, BARRED);
+    assertThat(east.logIn(BACKUP, now).run(COMMAND)).isEqualTo(PERMITTED);
+    assertThat(east.run(before, COMMAND)).isEqualTo(NO_LOGIN);
   }
 
   @InWorlds
@@ -138,7 +109,7 @@ class MovesTest {
   }
 
   @InWorlds
-  void aBoxThatIsRenumberedWhileItsHandOverIsDueKeepsItsGoodShellsAndItsBars(long seed) {
+  void aBoxThatIsRenumberedWhileItsFormerHomeIsCutOffKeepsOnlyItsGoodShells(long seed) {
     var world = World.threeRegions(seed);
     Client east = world.region(EAST);
     Shell older = world.region(WEST).logIn(BACKUP, SWITCH);
@@ -152,7 +123,7 @@ class MovesTest {
 
     Shell second = good.another();
     assertThat(List.of(good.run(COMMAND), second.exec())).containsOnly(PERMITTED);
-    assertThat(east.run(older, COMMAND)).isEqualTo(BARRED);
+    assertThat(east.run(older, COMMAND)).isEqualTo(NO_LOGIN);
     assertThat(good.stop()).isEqualTo(DONE);
     world.heal();
     world.runFor(ofSeconds(10));
@@ -162,7 +133,7 @@ class MovesTest {
   }
 
   @InWorlds
-  void aRestartEndsTheShellsThatTheNewHomeCountsWhileTheHandOverIsDue(long seed) {
+  void aMarkOnAShellThatARestartEndedSparesTheNextAtTheNewHome(long seed) {
     var world = World.threeRegions(seed);
     Client east = world.region(EAST);
     Device moved = moveTheSwitchEastInACut(world);
@@ -176,36 +147,6 @@ class MovesTest {
 
     world.runFor(ofSeconds(2));
     assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
-  }
-
-  @InWorlds
-  void aFormerHomeDoesNotSwallowTheRecordOfAShellThatTheNewOneCounts(long seed) {
-    var world = World.threeRegions(seed);
-    Shell shell = world.region(EAST).logIn(BACKUP, moveTheSwitchEastInACut(world));
-
-    assertThat(shell.stopAt(world.region(WEST).server()).await()).isEqualTo(NO_STORE);
-
-    world.heal();
-    world.runFor(ofSeconds(20));
-    assertThat(shell.run(COMMAND)).as("the server has passed it on").isEqualTo(NO_LOGIN);
-  }
-
-  @InWorlds
-  void theLateStopOfAShellThatOutlivedItsSessionTimeFreesItsNameForAnotherPlatform(long seed) {
-    var world = World.threeRegions(seed, Map.of("login_lifetime", "8s", "token_lifetime", "10s"));
-    Client west = world.region(WEST);
-    Shell shell = west.logIn(BACKUP, ROUTER);
-    world.runFor(ofSeconds(90));
-    var listing = Listing.of(shell.login(), west.server());
-    listing.attempt().await();
-    assertThat(listing.hasTheLoginOnItsBox()).as("it has timed out").isFalse();
-    assertThat(shell.stop()).isEqualTo(DONE);
-
-    Device corrected = record(ROUTER.name(), ROUTER.prefix(), WEST);
-    put(west, corrected);
-    world.runFor(ofSeconds(2));
-
-    assertThat(west.logIn(BACKUP, corrected).name()).isEqualTo(BACKUP);
   }
 
   @InWorlds
@@ -230,7 +171,7 @@ class MovesTest {
   }
 
   @InWorlds
-  void aCloseThatARenameHasOvertakenSaysThatItLiftedNoBar(long seed) {
+  void aCloseThatARenameHasOvertakenRevivesNoShell(long seed) {
     var world = World.threeRegions(seed);
     Client west = world.region(WEST);
     Shell shell = west.logIn(BACKUP, SWITCH);
@@ -242,21 +183,9 @@ class MovesTest {
     west.apply(new Edit.RemoveDevice(SWITCH.name()), new Edit.PutDevice(renamed));
     world.runFor(ofSeconds(2));
 
-    assertThat(listing.closeAt(west.server()).await()).isEqualTo(CONFLICT);
-  }
-
-  @InWorlds
-  void soDoesOneThatIsSentToTheDevicesFormerHome(long seed) {
-    var world = World.threeRegions(seed);
-    Client west = world.region(WEST);
-    Shell shell = west.logIn(BACKUP, SWITCH);
-    put(west, record(SWITCH.name(), SWITCH.prefix(), EAST));
-    world.runFor(ofSeconds(2));
-    var listing = Listing.of(shell.login(), west.server());
-    listing.attempt().await();
-
-    assertThat(listing.record().region()).isEqualTo(SWITCH.region());
-    assertThat(listing.closeAt(west.server()).await()).isEqualTo(CONFLICT);
+    assertThat(listing.closeAt(west.server()).await()).isEqualTo(DONE);
+    assertThat(west.logIn(BACKUP, renamed).run(COMMAND)).isEqualTo(PERMITTED);
+    assertThat(shell.run(COMMAND)).isEqualTo(NO_LOGIN);
   }
 
   @InWorlds
@@ -276,7 +205,7 @@ class MovesTest {
 
     assertThat(before.hasTheLoginOnItsBox()).isTrue();
     assertThat(before.closeAt(west.server()).await()).isEqualTo(CONFLICT);
-    assertThat(after.attempt().value().parts().getFirst().page().logins())
+    assertThat(after.attempt().value().parts().stream().flatMap(it -> it.page().logins().stream()))
         .extracting(LoginPage.Listed::where)
         .containsExactly(new Whereabouts(SECOND.toString(), FIRST.toString()));
   }

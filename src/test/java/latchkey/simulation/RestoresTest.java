@@ -115,7 +115,7 @@ class RestoresTest {
     assertThat(shell.run("show version")).isEqualTo(PERMITTED);
     assertThat(unspent.redeem()).isEqualTo(UNKNOWN_TOKEN);
     assertThat(west.revoke(BACKUP)).isEqualTo(SAVED);
-    assertThat(west.logIn(BACKUP, SWITCH).name()).isEqualTo(BACKUP);
+    assertThat(west.logIn(BACKUP, SWITCH).run("show version")).isEqualTo(PERMITTED);
   }
 
   @InWorlds
@@ -324,7 +324,7 @@ class RestoresTest {
       world.runFor(ofMillis(100));
     }
     Shell early = west.connect(job, SWITCH);
-    assertThat(early.name()).isEqualTo(BACKUP);
+    assertThat(early.name()).isNotEqualTo(forgotten.name());
     world.runFor(ofSeconds(10));
 
     if (early.redeem() == ACCEPTED) {
@@ -360,7 +360,6 @@ class RestoresTest {
   }
 
   /** Level 3 stores no note of the restart, and the snapshots hide its entry. */
-  @KnownIssue
   @InWorlds
   void evenIfItsMembersRestartFromNewSnapshotsBeforeTheyCatchUp(long seed) {
     World world = atTheThirdLevel(seed);
@@ -393,7 +392,6 @@ class RestoresTest {
   }
 
   /** Every disk and note is then as after a loss of power at the time of the backup. */
-  @KnownIssue
   @InWorlds
   void norIsOneIfTheBackupIsFromTheLastSecondBeforeTheCut(long seed) {
     var world = World.threeRegions(seed);
@@ -499,7 +497,7 @@ class RestoresTest {
 
     restoreWestAndDelayTheNews(world);
 
-    assertThat(forgotten.run("show version")).isIn(REVOKED, BARRED);
+    assertThat(forgotten.run("show version")).isIn(NO_LOGIN, REVOKED, BARRED);
   }
 
   @InWorlds

@@ -153,10 +153,7 @@ public final class LoginBook {
     for (String device : Lists.keeping(table.devices(), devices)) {
       for (EntryTable.Shelved it : table.on(device)) {
         table.remove(it.entry());
-        removed.add(
-            it.entry() instanceof LineLog log && log.sureIn() != doubts
-                ? log.asSureIn(LineLog.IN_DOUBT)
-                : it.entry());
+        removed.add(it.entry() instanceof LineLog log ? withThisShardsDoubts(log) : it.entry());
       }
     }
     return removed;
@@ -239,6 +236,17 @@ public final class LoginBook {
             ? table.get(LineLog.class, line.onBox(former.isHost() ? "" : address.toString()))
             : null;
     return log == null ? null : log.asSureIn(LineLog.IN_DOUBT);
+  }
+
+  private LineLog withThisShardsDoubts(LineLog log) {
+    List<Row> rows =
+        log.rows().stream()
+            .map(
+                row ->
+                    lostTheUpgrade && row.terms().past() != Row.Past.NONE ? row.asExpired() : row)
+            .toList();
+    return log.with(rows, log.sessions())
+        .asSureIn(log.sureIn() == doubts ? doubts : LineLog.IN_DOUBT);
   }
 
   /** A device sends records for its own local accounts too. */

@@ -72,7 +72,7 @@ final class Numbering {
   }
 
   Loss loss() {
-    return new Loss(loss, lostAtIndex, lostAtMs);
+    return new Loss(loss, lostAtIndex, lostAtMs, 0);
   }
 
   /** Devices have come from a shard with this loss. Their lines allow for it already. */

@@ -231,13 +231,13 @@ class LedgerTest {
   }
 
   @Test
-  void aRemovedDeviceIsSentItsRequestsUntilAnotherRecordHasItsAddress() {
+  void aRemovedDevicesRequestsGoByTheRecordThatHasItsAddress() {
     logins.add(login("box", 1, false, "A"));
     edit(new Edit.RemoveDevice("box"));
     assertThat(pass(SILENCE)).containsExactly("box A");
 
     edit(device("newcomer", "192.0.2.1"));
-    assertThat(runFor(60, SILENCE)).isEmpty();
+    assertThat(runFor(60, SILENCE)).containsOnly("newcomer A");
   }
 
   @Test
