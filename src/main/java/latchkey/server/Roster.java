@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -135,9 +136,22 @@ public final class Roster {
               new StoreCommand.Close(
                   line, closing.scope(), closing.seen().orElseGet(() -> seenOn(arrival)));
           return Intent.write(core, "close_line", fields)
-              .thenCompose(_ -> close(core.around.layout().homeOf(closing.place()), close));
+              .thenCompose(_ -> close(keeperOf(closing), close));
         },
         fields);
+  }
+
+  private Layout.Shard keeperOf(Closing closing) {
+    Layout layout = core.around.layout();
+    Place now = closing.place();
+    int region =
+        closing
+            .seen()
+            .map(Seen::region)
+            .orElse(OptionalInt.empty())
+            .orElse(layout.indexOf(now.region()));
+    return layout.homeOf(
+        new Place(now.name(), now.prefix(), now.platform(), layout.regions().get(region).name()));
   }
 
   /** One shard's page, for this server's own use. */

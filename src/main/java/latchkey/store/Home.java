@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasLeft names the devices that a growth has taken away, or has yet to bring
  */
 record Home(
+    int region,
     Mirror mirror,
     Predicate<Place> holds,
     Predicate<String> hasLeft,

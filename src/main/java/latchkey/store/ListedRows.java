@@ -27,7 +27,7 @@ import latchkey.store.shells.Whereabouts;
 import latchkey.store.tables.Lists;
 
 /** The rows that a listing shows for one entry. Where it is unsure, it shows too much. */
-record ListedRows(Judge judge, LocalLocks locks, LoginQuery query) {
+record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, int region) {
   List<UnnamedRow> of(Note note) {
     Line line = note.line();
     Place place = estate().lastPlaceOf(line.device());
@@ -51,7 +51,7 @@ record ListedRows(Judge judge, LocalLocks locks, LoginQuery query) {
             0,
             revoked,
             unasked,
-            new Seen(judge.nowMs(), 0, revoked),
+            Seen.inRegion(region, judge.nowMs(), revoked, 0),
             whereIs(line, note.sinceIndex()),
             locked,
             List.of()));
@@ -68,7 +68,12 @@ record ListedRows(Judge judge, LocalLocks locks, LoginQuery query) {
     // Once a record is renamed or moved, its box's later logins are on other lines.
     boolean allHit = good.isEmpty() && !hasANewerRecord(log);
     boolean denied = line.kind() == LineKind.UNASKED ? allHit : judge.isBarred(log);
-    var seen = new Seen(judge.nowMs(), 0, denied, log.fingerprint(), false);
+    var seen =
+        Seen.inRegion(
+            region,
+            judge.nowMs(),
+            denied || log.rows().stream().anyMatch(row -> row.listed() && judge.mayBeHit(log, row)),
+            log.fingerprint());
     var rows = new ArrayList<Record>();
     for (Row row : log.rows()) {
       boolean revoked = hit.test(row) || judge.mayBeHit(log, row);

@@ -38,9 +38,9 @@ final class StoreState implements StateMachine<StoreCommand> {
   private final PromiseKeeper promises = new PromiseKeeper();
   final Transfers transfers;
   private final Predicate<Place> inRegion;
-  private final Home home = new Home(mirror, this::isHome, this::hasLeft, this::localLocks);
-  private final Engines engines = new Engines(home);
-  private Lines lines = engines.at(Level.FIRST);
+  private final Home home;
+  private final Engines engines;
+  private Lines lines;
   private long nowMs;
   private long confirmedAtMs;
   private boolean overridden;
@@ -53,6 +53,9 @@ final class StoreState implements StateMachine<StoreCommand> {
   /** {@code founded} is the number of shards that the region began with. */
   StoreState(Predicate<Place> inRegion, Layout.Shard shard, int founded) {
     localLocks = new KeptLocks(mirror, shard.isWitness());
+    home = new Home(shard.region(), mirror, this::isHome, this::hasLeft, this::localLocks);
+    engines = new Engines(home);
+    lines = engines.at(Level.FIRST);
     tokens = new Tokens(home, this::lines);
     transfers = new Transfers(mirror, tokens, this::lines, shard, founded);
     this.inRegion = inRegion;

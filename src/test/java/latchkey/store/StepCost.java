@@ -13,44 +13,48 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import latchkey.feed.Delta;
 import latchkey.model.Device;
-import latchkey.model.DeviceTimes;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Line;
 import latchkey.model.LoginName;
 import latchkey.model.Mark;
+import latchkey.model.Minted;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
 import latchkey.model.SignIn;
 import latchkey.model.Standing;
 import latchkey.model.Subject;
+import latchkey.store.logins.SessionRecord;
 import latchkey.wire.Bytes;
 import latchkey.wire.Level;
 
 /**
  * Feeds one shard's state machine a carrier's peak on one thread, and prints what that costs. The
- * argument is the number of seconds of traffic. With {@code --silent} after it, all logins go to
- * the tenth of the devices that send no stop records, so an hour leaves what ten would. The last
- * line is a hash of the snapshot, which a change for speed must leave as it is.
+ * argument is the number of seconds of traffic. Principals and devices are as uneven as in the
+ * drills, and a tenth of the devices send no stop records. With {@code --even} after it, they are
+ * far more even, which makes more lines.
  */
 public final class StepCost {
   private static final int DEVICES = 45_000;
   private static final int PRINCIPALS = 8200;
   private static final int MARKS = 100_000;
-  private static final int LOGINS_PER_ENTRY = 4;
-  private static final int ENTRIES_PER_SECOND = 750;
+  private static final int LOGINS_PER_ENTRY = 30;
+  private static final int ENTRIES_PER_SECOND = 100;
   private static final int WARM_UP_S = 70;
   private static final long SESSION_MS = 10_000;
   private static final long LIFETIME_MS = 8 * 3_600_000;
   private static final int SILENT_DEVICES_ONE_IN = 10;
   private static final List<Platform> PLATFORMS =
-      List.of(Platform.IOS, Platform.IOSXR, Platform.NXOS, Platform.EOS);
+      List.of(Platform.IOS, Platform.IOSXR, Platform.NXOS, Platform.EOS, Platform.JUNOS);
+  private static final int JOBS = 1200;
+  private static final int FLOOD = 20_000;
   private static final Bytes NONE = new Bytes(new byte[0]);
 
-  private record Due(long atMs, byte[] command) {}
+  private record Due(long atMs, SessionRecord record) {}
 
   private final Shard shard = new Shard(Level.NEWEST);
   private final SplittableRandom random = new SplittableRandom(1);
@@ -59,16 +63,14 @@ public final class StepCost {
   private final Queue<Due> stops = new ArrayDeque<>();
   private final com.sun.management.ThreadMXBean threads =
       (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
-  private final boolean onlySilent;
-  private List<byte[]> redemptions = List.of();
-  private List<byte[]> starts = List.of();
-  private long commands;
+  private final boolean even;
+  private long logins;
   private long nanos;
   private long garbage;
   private long unstopped;
 
-  private StepCost(boolean onlySilent) {
-    this.onlySilent = onlySilent;
+  private StepCost(boolean even) {
+    this.even = even;
     var edits = new ArrayList<Edit>();
     for (int at = 0; at < PRINCIPALS; at++) {
       var who = new Principal("job-" + at, Principal.Kind.JOB, List.of(), false);
@@ -89,17 +91,17 @@ public final class StepCost {
   }
 
   public static void main(String[] args) throws IOException {
-    var cost = new StepCost(List.of(args).contains("--silent"));
+    var cost = new StepCost(List.of(args).contains("--even"));
     cost.run(WARM_UP_S);
     long heapBefore = liveHeap();
-    cost.commands = cost.nanos = cost.garbage = cost.unstopped = 0;
+    cost.logins = cost.nanos = cost.garbage = cost.unstopped = 0;
     long pausesBefore = pauses(false);
     long pausedBefore = pauses(true);
     cost.run(Integer.parseInt(args[0]));
     System.out.printf(
-        "%.2f us and %d bytes of garbage a command; %d collections of %.1f ms%n",
-        cost.nanos / 1e3 / cost.commands,
-        cost.garbage / cost.commands,
+        "%.2f us and %d bytes of garbage a login; %d collections of %.1f ms%n",
+        cost.nanos / 1e3 / cost.logins,
+        cost.garbage / cost.logins,
         pauses(false) - pausesBefore,
         (double) (pauses(true) - pausedBefore) / (pauses(false) - pausesBefore));
     long heap = liveHeap();
@@ -107,6 +109,7 @@ public final class StepCost {
         "%d MB alive after the warm-up, and %d MB after %d more logins without a stop%n",
         heapBefore >> 20, heap >> 20, cost.unstopped);
     cost.snapshot();
+    cost.flood();
   }
 
   private void run(int seconds) {
@@ -115,71 +118,99 @@ public final class StepCost {
       mark(1);
       for (int entry = 1; entry <= ENTRIES_PER_SECOND; entry++) {
         shard.nowMs = fromMs + 1000L * entry / ENTRIES_PER_SECOND;
-        apply(nextEntry().stream().map(StoreCommand.CODEC::decode).toList());
+        logInSome();
       }
     }
   }
 
-  private void apply(List<StoreCommand> entry) {
+  private List<Object> apply(List<? extends StoreCommand> entry) {
     garbage -= threads.getCurrentThreadAllocatedBytes();
     nanos -= threads.getCurrentThreadCpuTime();
     shard.state.advance(shard.nowMs);
-    for (StoreCommand command : entry) {
-      if (shard.state.apply(command) instanceof Redemption it && it.refusal().isPresent()) {
-        throw new AssertionError(it);
-      }
-    }
+    List<Object> answers = entry.stream().map(shard.state::apply).toList();
     nanos += threads.getCurrentThreadCpuTime();
     garbage += threads.getCurrentThreadAllocatedBytes();
-    commands += entry.size();
+    return answers;
   }
 
-  /** A login's mint, redemption and start come in three entries, one after another. */
-  private List<byte[]> nextEntry() {
-    var entry = new ArrayList<byte[]>();
-    var later = new ArrayList<byte[]>();
-    for (int at = 0; at < redemptions.size(); at += 2) {
-      entry.add(redemptions.get(at));
-      later.add(redemptions.get(at + 1));
+  /** Mints, redemptions and records come in three entries, one after another. */
+  private void logInSome() {
+    List<StoreCommand.Mint> mints = Stream.generate(this::mint).limit(LOGINS_PER_ENTRY).toList();
+    List<Object> issued = apply(mints);
+    var redemptions = new ArrayList<StoreCommand.Redeem>();
+    var records = new ArrayList<SessionRecord>();
+    for (int at = 0; at < mints.size(); at++) {
+      redemptions.add(redemption(mints.get(at), (Issued) issued.get(at)));
+      records.add(start(redemptions.getLast().line()));
     }
-    entry.addAll(starts);
-    starts = later;
-    redemptions = new ArrayList<>();
-    for (int login = 0; login < LOGINS_PER_ENTRY; login++) {
-      entry.add(logIn());
+    for (Object answer : apply(redemptions)) {
+      if (((Redemption) answer).line().orElseThrow().refusal().isPresent()) {
+        throw new AssertionError(answer);
+      }
     }
     while (!stops.isEmpty() && stops.element().atMs() <= shard.nowMs) {
-      entry.add(stops.remove().command());
+      records.add(stops.remove().record());
     }
-    return entry;
+    apply(List.of(new StoreCommand.Account(records)));
+    logins += mints.size();
   }
 
-  /** Returns the mint, and queues the rest. */
-  private byte[] logIn() {
-    SignIn by = signIns.get(uneven(PRINCIPALS));
-    int place = uneven(DEVICES);
-    int silent = place - place % SILENT_DEVICES_ONE_IN + SILENT_DEVICES_ONE_IN / 2;
-    Device device = devices.get(onlySilent ? silent : place);
-    var name = new LoginName(by.principal(), 0);
-    String from = "192.0.2." + by.principal().length();
-    String port = "tty" + random.nextInt(16);
-    Line line = Line.of(device.name(), device.platform().lineKind(), "", name, from, port);
-    Digest token = digest();
-    String task = Integer.toString(random.nextInt(100_000));
+  private StoreCommand.Mint mint() {
+    int who = random.nextInt(10) == 0 ? JOBS + zipf(PRINCIPALS - JOBS) : zipf(JOBS);
+    SignIn by = signIns.get(even ? uneven(PRINCIPALS, 2) : who);
+    String device = devices.get(uneven(DEVICES, even ? 2 : 1 / 0.3)).name();
+    return new StoreCommand.Mint(
+        digest(), Minted.serialFor(by, device, random.nextLong()), by, device, 60_000);
+  }
+
+  private StoreCommand.Redeem redemption(StoreCommand.Mint mint, Issued issued) {
+    Device device = shard.state.mirror.view().estate().devices().get(mint.device());
+    var name = new LoginName(mint.signIn().principal(), issued.number());
+    String from = "192.0.2." + name.principal().length();
+    Line line =
+        Line.of(
+            device.name(),
+            device.platform().lineKind(),
+            "",
+            name,
+            from,
+            "tty" + random.nextInt(16));
     var sender = Optional.of(new StoreCommand.Sender(device.prefix(), digest(), NONE, 250_000));
-    redemptions.add(
-        encode(
-            new StoreCommand.Redeem(token, digest(), line, Standing.CURRENT, LIFETIME_MS, sender)));
-    long nowS = shard.nowMs / 1000;
-    redemptions.add(encode(new StoreCommand.Start(line, task, stamp(device, nowS, 0))));
-    if (onlySilent || place == silent) {
+    return new StoreCommand.Redeem(
+        mint.hash(), digest(), line, Standing.CURRENT, LIFETIME_MS, sender);
+  }
+
+  /** Queues the stop too, if the device sends any. */
+  private SessionRecord start(Line line) {
+    String task = line.hasTaskIds() ? Integer.toString(random.nextInt(100_000)) : "";
+    if (line.device().endsWith("5")) {
       unstopped++;
     } else {
-      var stop = new StoreCommand.Stop(line, task, digest(), SESSION_MS);
-      var end = new StoreCommand.End(stop, true, stamp(device, nowS + SESSION_MS / 1000, nowS));
-      stops.add(new Due(shard.nowMs + SESSION_MS, encode(end)));
+      stops.add(
+          new Due(
+              shard.nowMs + SESSION_MS,
+              new SessionRecord(SessionRecord.Kind.STOP, line, task, random.nextLong(), 0)));
     }
-    return encode(new StoreCommand.Mint(token, random.nextLong(), by, device.name(), 60_000));
+    return new SessionRecord(SessionRecord.Kind.START, line, task, random.nextLong(), 0);
+  }
+
+  private void flood() {
+    long fromNanos = threads.getCurrentThreadCpuTime();
+    for (int at = 0; at < FLOOD; at++) {
+      mark(1);
+    }
+    long markedNanos = threads.getCurrentThreadCpuTime();
+    int pages = 1;
+    for (long after = 0;
+        (after = shard.page(LoginQuery.toDisconnect("", ""), after, 50).next()) != 0; ) {
+      pages++;
+    }
+    System.out.printf(
+        "%d marks take %d ms, and a look for disconnects %d ms in %d pages%n",
+        FLOOD,
+        (markedNanos - fromNanos) / 1_000_000,
+        (threads.getCurrentThreadCpuTime() - markedNanos) / 1_000_000,
+        pages);
   }
 
   private void mark(int count) {
@@ -204,14 +235,13 @@ public final class StepCost {
         HexFormat.of().formatHex(hash.getMessageDigest().digest(), 0, 8));
   }
 
-  /** The first tenth gets a third. */
-  private int uneven(int count) {
-    return (int) (count * Math.pow(random.nextDouble(), 2));
+  /** With a power of 2, the first tenth gets a third. */
+  private int uneven(int count, double power) {
+    return (int) (count * Math.pow(random.nextDouble(), power));
   }
 
-  private StoreCommand.Stamp stamp(Device device, long madeS, long beganS) {
-    var times = new DeviceTimes(madeS, beganS);
-    return new StoreCommand.Stamp(random.nextLong(), times, device.prefix());
+  private int zipf(int count) {
+    return (int) Math.pow(count + 1, random.nextDouble()) - 1;
   }
 
   private Digest digest() {

@@ -1,34 +1,56 @@
 package latchkey.store.logins;
 
 import java.time.Duration;
-import java.util.List;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+import latchkey.model.Digest;
 import latchkey.model.Line;
-import latchkey.store.tables.Lists;
+import latchkey.model.LineKind;
+import latchkey.model.LoginName;
+import org.jspecify.annotations.Nullable;
 
-/** The sign-in names that a principal was lately offered on a device that makes accounts. */
-record NamesGiven(Line line, List<Given> names) implements Entry {
-  record Given(long name, long atMs) {}
-
+/**
+ * The sign-in names that were lately offered on a device that makes accounts, to a sixteenth of the
+ * principals. A day at the peak gives millions, so each is one number: 28 bits for its principal,
+ * 20 for the name, and 16 for the quarter of an hour.
+ */
+record NamesGiven(Line line, long[] names) implements Entry {
   private static final int MOST_IN_A_DAY = 16;
-  private static final long DAY_MS = Duration.ofDays(1).toMillis();
+  private static final int PARTS = 16;
+  private static final long TICK_MS = Duration.ofMinutes(15).toMillis();
+  private static final long TICKS_A_DAY = Duration.ofDays(1).toMillis() / TICK_MS;
+  private static final long PRINCIPAL_BITS = -1L << 36;
+  private static final long TICK_BITS = 0xffff;
 
   static NamesGiven none(String device, String principal) {
-    return new NamesGiven(Note.lineOf(device, principal, false), List.of());
+    int part = Math.floorMod(principal.hashCode(), PARTS);
+    return new NamesGiven(new Line(device, "", "", "", LineKind.SHARED, part, ""), new long[0]);
   }
 
-  boolean has(long name) {
-    return names.stream().anyMatch(it -> it.name() == name);
+  /** With this name too: this very object if it has it, or null if there is no room for it. */
+  @Nullable NamesGiven with(LoginName name, long nowMs) {
+    long principal = Digest.of(name.principal()).high() & PRINCIPAL_BITS;
+    long untimed = principal | ((name.number() << Short.SIZE) & ~PRINCIPAL_BITS);
+    int had = 0;
+    for (long given : names) {
+      if ((given & PRINCIPAL_BITS) == principal && isRecent(given, nowMs)) {
+        if ((given & ~TICK_BITS) == untimed) {
+          return this;
+        }
+        had++;
+      }
+    }
+    LongStream added = LongStream.of(untimed | ((nowMs / TICK_MS) & TICK_BITS));
+    return had < MOST_IN_A_DAY
+        ? new NamesGiven(line, LongStream.concat(recent(nowMs), added).toArray())
+        : null;
   }
 
-  /** With this name too, if there is room for it. */
-  NamesGiven with(long name, long nowMs) {
-    List<Given> recent = recent(nowMs);
-    return has(name) || recent.size() >= MOST_IN_A_DAY
-        ? this
-        : new NamesGiven(line, Lists.plus(recent, new Given(name, nowMs)));
+  LongStream recent(long nowMs) {
+    return Arrays.stream(names).filter(given -> isRecent(given, nowMs));
   }
 
-  List<Given> recent(long nowMs) {
-    return Lists.keeping(names, it -> nowMs - it.atMs() < DAY_MS);
+  private static boolean isRecent(long given, long nowMs) {
+    return ((nowMs / TICK_MS - given) & TICK_BITS) <= TICKS_A_DAY;
   }
 }

@@ -42,10 +42,10 @@ public record Offers(EntryTable table, View view) {
   private boolean fits(LoginName name, String device, long nowMs) {
     NamesGiven none = NamesGiven.none(device, name.principal());
     NamesGiven before = requireNonNullElse(table.get(NamesGiven.class, none.line()), none);
-    NamesGiven after = before.with(name.number(), nowMs);
-    if (!after.equals(before)) {
+    NamesGiven after = before.with(name, nowMs);
+    if (after != null && !after.equals(before)) {
       table.put(after, EntryTable.Shelf.NEEDED);
     }
-    return after.has(name.number());
+    return after != null;
   }
 }

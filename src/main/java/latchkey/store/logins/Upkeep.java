@@ -87,7 +87,7 @@ public final class Upkeep {
         }
       }
       case Note note when judge.isClosed(note) -> table.remove(note);
-      case NamesGiven names when names.recent(nowMs).isEmpty() -> table.remove(names);
+      case NamesGiven names when names.recent(nowMs).findAny().isEmpty() -> table.remove(names);
       default -> {}
     }
   }
