@@ -33,7 +33,10 @@ record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, int region) {
     Place place = estate().lastPlaceOf(line.device());
     Platform platform = place == null ? Platform.JUNOS : place.platform();
     boolean unasked = line.kind() == LineKind.UNASKED || !platform.mayAskAboutCommands();
-    boolean revoked = judge.mayBeHit(note) || isHitOtherwise(line, note.sinceIndex());
+    boolean revoked =
+        judge.mayBeHit(note)
+            || judge.mayBeHit(note.ofSomebody(query.principal()))
+            || isHitOtherwise(line, note.sinceIndex());
     if (judge.isClosed(note)
         || (query.onlyUnstoppable() && !(revoked && (unasked || platform.checksAreAdvice())))) {
       return List.of();

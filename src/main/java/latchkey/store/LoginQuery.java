@@ -29,7 +29,7 @@ public record LoginQuery(
   }
 
   boolean names(Line line) {
-    return (principal.isEmpty() || principal.equals(line.user()))
+    return (principal.isEmpty() || line.user().isEmpty() || principal.equals(line.user()))
         && (device.isEmpty() || device.equals(line.device()));
   }
 }

@@ -161,7 +161,16 @@ final class NamedLines implements Lines, Lines.Freight {
   @Override
   public void stateLost(long markIndexBefore, boolean proven, long nowMs) {
     loss = loss.andAnother(markIndexBefore, proven, nowMs);
-    book.noteEveryDevice(markIndexBefore, nowMs);
+    // Nothing but an admin can end a forgotten shell that never asks.
+    Stream<String> unasked =
+        mirror
+            .view()
+            .estate()
+            .devices()
+            .values()
+            .filter(it -> !it.platform().mayAskAboutCommands() && home.holds().test(Place.of(it)))
+            .map(Device::name);
+    book.noteEveryDeviceAnd(unasked, markIndexBefore, nowMs);
     if (proven) {
       book.wentBackTo(markIndexBefore);
     }

@@ -62,7 +62,9 @@ final class NamedListing {
   }
 
   private boolean mayBeWanted(EntryTable.Head head) {
-    return (query.principal().isEmpty() || head.userHash() == query.principal().hashCode())
+    return (query.principal().isEmpty()
+            || head.isOfAnybody()
+            || head.userHash() == query.principal().hashCode())
         && (query.toDisconnect() ? head.mayBeOverRadius() : head.listed())
         && (!query.onlyUnstoppable() || (head.mayNotAsk() && mayBeRevoked(head)));
   }

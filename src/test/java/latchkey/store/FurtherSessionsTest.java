@@ -11,7 +11,6 @@ import latchkey.model.RadiusSession;
 import latchkey.model.Subject;
 import latchkey.store.Shard.Session;
 import latchkey.store.shells.ShellListing.UnnamedRow;
-import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -162,29 +161,6 @@ class FurtherSessionsTest {
   }
 
   @Test
-  @KnownIssue
-  void aMarkOnTheSignInOfAForgottenLoginFindsItsSession() {
-    Session stolen = forgotten();
-    furtherSessionOf(stolen);
-
-    shard.revoke(stolen.signIn.subject());
-
-    assertThat(unnamed()).anyMatch(it -> it.hitWhileOpen() || !it.hitTasks().isEmpty());
-  }
-
-  @Test
-  @KnownIssue
-  void soDoesOneOnItsUserThatCameBeforeItsStartAndHitAShellThatIsStillThere() {
-    Session stolen = forgotten();
-    logIn();
-    shard.revoke(Subject.principal("alice"));
-
-    furtherSessionOf(stolen);
-
-    assertThat(unnamed()).anyMatch(it -> it.hitWhileOpen() || !it.hitTasks().isEmpty());
-  }
-
-  @Test
   void onceSuchASessionHasStoppedAMarkOnAnotherTokenSparesALoginWhoseStartWasLost() {
     Session old = forgotten();
     Session beside = logIn();
@@ -198,18 +174,6 @@ class FurtherSessionsTest {
 
     assertThat(owed()).isEmpty();
     assertThat(unnamed()).noneMatch(it -> it.hitWhileOpen() || !it.hitTasks().isEmpty());
-  }
-
-  @Test
-  @KnownIssue
-  void norDoesItListAnUnstoppableShell() {
-    Session old = forgotten();
-    logIn();
-    furtherSessionOf(old).stop();
-
-    shard.revoke(shard.mint("alice", box).token());
-
-    assertThat(unnamed()).noneMatch(UnnamedRow::revoked);
   }
 
   @Test

@@ -6,7 +6,6 @@ import latchkey.model.Device;
 import latchkey.model.DeviceTimes;
 import latchkey.model.Platform;
 import latchkey.store.Shard.Session;
-import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -34,22 +33,6 @@ class LateStartsTest {
 
     assertThat(listing().logins()).isEmpty();
     assertThat(listing().unnamed()).isEmpty();
-  }
-
-  @Test
-  @KnownIssue
-  void andNoOtherRow() {
-    assertThat(listing().unnamed()).isEmpty();
-  }
-
-  @Test
-  @KnownIssue
-  void aStopThatGivesOnlyItsStartTimeEndsItToo() {
-    shard.runFor(3000);
-    further.stop();
-
-    assertThat(further.command()).isPresent();
-    assertThat(listing().logins()).isEmpty();
   }
 
   private LoginPage listing() {

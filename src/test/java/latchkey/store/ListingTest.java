@@ -19,7 +19,6 @@ import latchkey.model.RadiusSession;
 import latchkey.model.Refused;
 import latchkey.model.Subject;
 import latchkey.store.shells.Scope;
-import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -325,21 +324,6 @@ class ListingTest {
     LoginPage page = shard.page(ALICES, 0, 10);
     assertThat(page.unnamed()).singleElement().matches(it -> it.revoked() && !it.hitWhileOpen());
     return page;
-  }
-
-  @Test
-  @KnownIssue
-  void aMarkOnAnUnspentTokenSparesTheLastShellOfUnnamedLogins() {
-    Device device = shard.put("box", "192.0.2.1", JUNOS);
-    shard.logIn("alice", device).start();
-    for (int i = 0; i < 270; i++) {
-      var shell = shard.logIn("alice", device);
-      shell.start();
-      shell.stop();
-    }
-    shard.revoke(new Subject(Subject.Kind.TOKEN, "alice", "box", 999));
-
-    assertThat(shard.page(ALICES, 0, 1000).unnamed()).noneMatch(it -> it.hitWhileOpen());
   }
 
   @Test

@@ -1,6 +1,7 @@
 package latchkey.store;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -28,11 +29,13 @@ import latchkey.model.Place;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
+import latchkey.model.RadiusSession;
 import latchkey.model.Refusal;
 import latchkey.model.Role;
 import latchkey.model.SignIn;
 import latchkey.model.Standing;
 import latchkey.model.Subject;
+import latchkey.store.logins.SessionRecord;
 import latchkey.store.shells.Bequest;
 import latchkey.store.shells.Inherited;
 import latchkey.store.shells.Scope;
@@ -90,7 +93,7 @@ final class Shard {
       return (Redemption)
           state.apply(
               new StoreCommand.Redeem(
-                  hash(), hash(), line, Standing.CURRENT, LIFETIME_MS, Optional.of(sender)));
+                  hash(), hash(), line, Standing.CURRENT, loginLifetimeMs, Optional.of(sender)));
     }
 
     /** As a server that is still at the first level, and knows the box by another name. */
@@ -129,6 +132,22 @@ final class Shard {
       state.apply(new StoreCommand.End(stop, false, stamp("stop", DeviceTimes.NONE)));
     }
 
+    /** As a server sends it once there are login names. {@code id} is the same for a copy. */
+    Session account(SessionRecord.Kind kind, String ofTask, long id) {
+      state.apply(
+          new StoreCommand.Account(List.of(new SessionRecord(kind, line, ofTask, id, nowMs))));
+      return this;
+    }
+
+    Session account(SessionRecord.Kind kind, String ofTask) {
+      return account(kind, ofTask, ++serials);
+    }
+
+    /** The task of a RADIUS session that repeats its Class. */
+    String classed(String sessionId) {
+      return RadiusSession.task(token().id(), sessionId);
+    }
+
     /** Empty for a permit. */
     Optional<Refusal> command() {
       return state.lines().summary(line, nowMs).refusal();
@@ -157,6 +176,7 @@ final class Shard {
 
   StoreState state = new StoreState(_ -> true);
   long nowMs = 1_800_000_000_000L;
+  long loginLifetimeMs = LIFETIME_MS;
   int budget = 1_000_000;
   String boxInNetwork = "198.51.100.1";
   private long serials;
@@ -214,6 +234,32 @@ final class Shard {
 
   Session mint(String principal, Device device) {
     return new Session(signIn(principal), device);
+  }
+
+  Session mint(SignIn signIn, Device device) {
+    return new Session(signIn, device);
+  }
+
+  Session logInOverRadius(SignIn signIn, Device device, String port) {
+    Session session = mint(signIn, device);
+    Line line = Line.overRadius(device.name(), "", new LoginName(signIn.principal(), 0), port);
+    assertThat(session.redeem(line).refusal()).isEmpty();
+    return session;
+  }
+
+  /** As a program does that ignores the mint's name. */
+  Session logInPlainly(String principal, Device device) {
+    Session session = mint(principal, device);
+    assertThat(session.redeem(0, JUMP_HOST).refusal()).isEmpty();
+    return session;
+  }
+
+  void closeNamesOf(Subject owner) {
+    take(new Delta.Closed(List.of(owner), false, state.mirror.index()));
+  }
+
+  void logOut(SignIn signIn) {
+    take(new Delta.Marked(List.of(Mark.logOut(signIn))));
   }
 
   /** Under the name that the mint gives. */

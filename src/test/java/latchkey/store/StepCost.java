@@ -36,7 +36,8 @@ import latchkey.wire.Level;
  * Feeds one shard's state machine a carrier's peak on one thread, and prints what that costs. The
  * argument is the number of seconds of traffic. Principals and devices are as uneven as in the
  * drills, and a tenth of the devices send no stop records. With {@code --even} after it, they are
- * far more even, which makes more lines.
+ * far more even, which makes more lines. With {@code --silent}, all logins after the warm-up go to
+ * that tenth, so 48 minutes leave what 8 hours would.
  */
 public final class StepCost {
   private static final int DEVICES = 45_000;
@@ -44,10 +45,11 @@ public final class StepCost {
   private static final int MARKS = 100_000;
   private static final int LOGINS_PER_ENTRY = 30;
   private static final int ENTRIES_PER_SECOND = 100;
-  private static final int WARM_UP_S = 70;
+  private static final int WARM_UP_S = 150;
   private static final long SESSION_MS = 10_000;
   private static final long LIFETIME_MS = 8 * 3_600_000;
   private static final int SILENT_DEVICES_ONE_IN = 10;
+  private static final int SILENT_DIGIT = 5;
   private static final List<Platform> PLATFORMS =
       List.of(Platform.IOS, Platform.IOSXR, Platform.NXOS, Platform.EOS, Platform.JUNOS);
   private static final int JOBS = 1200;
@@ -64,6 +66,7 @@ public final class StepCost {
   private final com.sun.management.ThreadMXBean threads =
       (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
   private final boolean even;
+  private boolean onlySilent;
   private long logins;
   private long nanos;
   private long garbage;
@@ -93,6 +96,7 @@ public final class StepCost {
   public static void main(String[] args) throws IOException {
     var cost = new StepCost(List.of(args).contains("--even"));
     cost.run(WARM_UP_S);
+    cost.onlySilent = List.of(args).contains("--silent");
     long heapBefore = liveHeap();
     cost.logins = cost.nanos = cost.garbage = cost.unstopped = 0;
     long pausesBefore = pauses(false);
@@ -158,7 +162,9 @@ public final class StepCost {
   private StoreCommand.Mint mint() {
     int who = random.nextInt(10) == 0 ? JOBS + zipf(PRINCIPALS - JOBS) : zipf(JOBS);
     SignIn by = signIns.get(even ? uneven(PRINCIPALS, 2) : who);
-    String device = devices.get(uneven(DEVICES, even ? 2 : 1 / 0.3)).name();
+    int place = uneven(DEVICES, even ? 2 : 1 / 0.3);
+    int silent = place - place % SILENT_DEVICES_ONE_IN + SILENT_DIGIT;
+    String device = devices.get(onlySilent ? silent : place).name();
     return new StoreCommand.Mint(
         digest(), Minted.serialFor(by, device, random.nextLong()), by, device, 60_000);
   }
@@ -183,7 +189,7 @@ public final class StepCost {
   /** Queues the stop too, if the device sends any. */
   private SessionRecord start(Line line) {
     String task = line.hasTaskIds() ? Integer.toString(random.nextInt(100_000)) : "";
-    if (line.device().endsWith("5")) {
+    if (line.device().endsWith(Integer.toString(SILENT_DIGIT))) {
       unstopped++;
     } else {
       stops.add(

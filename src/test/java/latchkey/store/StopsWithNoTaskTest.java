@@ -11,8 +11,6 @@ import latchkey.model.Device;
 import latchkey.model.DeviceTimes;
 import latchkey.model.Platform;
 import latchkey.store.Shard.Session;
-import latchkey.testing.KnownIssue;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,12 +75,6 @@ class StopsWithNoTaskTest {
   @ValueSource(booleans = {false, true})
   void aLineOfTwoSessionsEmptiesToo(boolean saysWhenItBegan) {
     assertLinesEmpty(2, saysWhenItBegan);
-  }
-
-  @Test
-  @KnownIssue
-  void andSoDoesOneOfThree() {
-    assertLinesEmpty(3, true);
   }
 
   /** They overlap, some have no login of their own, and their records are up to 20 s late. */

@@ -61,6 +61,10 @@ public final class EntryTable {
       long number) {
     private static final int BYTES = 25;
 
+    public boolean isOfAnybody() {
+      return userHash == "".hashCode();
+    }
+
     private static Head of(Entry entry, long number) {
       Line line = entry.line();
       boolean listed = entry instanceof Note;

@@ -132,8 +132,9 @@ public final class LoginBook {
   }
 
   /** Anybody may have a shell that this shard has forgotten, on any device that it knows of. */
-  public void noteEveryDevice(long sinceIndex, long nowMs) {
-    table.devices().forEach(it -> note(Note.lineOf(it, "", false), sinceIndex, false, nowMs));
+  public void noteEveryDeviceAnd(Stream<String> others, long sinceIndex, long nowMs) {
+    Stream.concat(table.devices().stream(), others.sorted())
+        .forEach(it -> note(Note.lineOf(it, "", false), sinceIndex, false, nowMs));
   }
 
   /** A login that this shard does not know of may have taken any port. */

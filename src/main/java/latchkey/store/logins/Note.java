@@ -16,4 +16,11 @@ public record Note(Line line, long sinceIndex, boolean revoked, long closeSaw) i
   public static Line lineOf(String device, String principal, boolean unasked) {
     return new Line(device, principal, "", "", unasked ? LineKind.UNASKED : LineKind.SHARED, 0, "");
   }
+
+  /** If it is for anybody, the same for this principal. */
+  public Note ofSomebody(String principal) {
+    return line.user().isEmpty()
+        ? new Note(lineOf(line.device(), principal, false), sinceIndex, revoked, closeSaw)
+        : this;
+  }
 }

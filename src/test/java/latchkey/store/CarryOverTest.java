@@ -1,0 +1,93 @@
+package latchkey.store;
+
+import static latchkey.model.Refusal.BARRED;
+import static latchkey.model.Refusal.NO_LOGIN;
+import static latchkey.store.Shard.LIFETIME_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import latchkey.feed.Delta;
+import latchkey.model.Device;
+import latchkey.model.LoginName;
+import latchkey.model.Platform;
+import latchkey.model.Subject;
+import latchkey.store.Shard.Session;
+import latchkey.wire.Level;
+import org.junit.jupiter.api.Test;
+
+/** What becomes of counted shells at the upgrade to login names. */
+class CarryOverTest {
+  private final Shard shard = new Shard(Shard.COUNTING);
+  private final Device nexus = shard.put("nexus", "192.0.2.1", Platform.NXOS);
+  private final Device router = shard.put("router", "192.0.2.2", Platform.IOS);
+
+  @Test
+  void goodShellsGoOnUntilTheirUsersNextRevocationAndNoOthersDo() {
+    Session expired = shard.logIn("bob", nexus);
+    shard.runFor(LIFETIME_MS);
+    Session barred = shard.logIn("alice", nexus);
+    shard.revoke(shard.logIn("alice", nexus).token());
+    Session numbered = shard.logIn("alice", nexus);
+    Session ownPort = shard.logIn("alice", router);
+    upgrade();
+
+    assertThat(numbered.given).isOne();
+    assertThat(List.of(numbered, ownPort)).allMatch(it -> it.command().isEmpty());
+    assertThat(barred.command()).contains(BARRED);
+    assertThat(expired.command()).contains(NO_LOGIN);
+    assertThat(shard.page(new LoginQuery("", "", false), 0, 9).logins()).hasSize(5);
+
+    shard.revoke(shard.signIn("alice").subject());
+    assertThat(List.of(numbered, ownPort)).allMatch(it -> it.command().isPresent());
+  }
+
+  @Test
+  void noLoginIsTakenUnderANumberedNameAfterwards() {
+    shard.revoke(shard.logIn("alice", nexus).token());
+    Session typed = shard.mint("alice", nexus);
+    upgrade();
+
+    Redemption refused = typed.redeem(typed.line);
+    assertThat(refused.refusal()).contains(BARRED);
+    assertThat(LoginName.isTag(refused.freeNumber())).isTrue();
+  }
+
+  @Test
+  void aShellsStopUnlistsItAfterTheUpgrade() {
+    Session shell = shard.logIn("alice", nexus).start();
+    upgrade();
+    shell.stop();
+    assertThat(shard.page(new LoginQuery("", "", false), 0, 9).logins()).isEmpty();
+  }
+
+  @Test
+  void aShardThatTurnsOutToBeFromBeforeTheUpgradeGivesItsOldLoginsNoRights() {
+    Session old = shard.logIn("alice", nexus);
+    shard.runFor(1000);
+    shard.nowMs += 5000;
+    shard.runFor(1);
+    upgrade();
+    assertThat(old.command()).isEmpty();
+
+    shard.state.apply(new StoreCommand.Lost(shard.nowMs - 2000));
+    assertThat(old.command()).contains(NO_LOGIN);
+  }
+
+  @Test
+  void oneThatIsStillInDoubtKeepsOnlyThoseThatNoLaterMarkMayConcern() {
+    Session alices = shard.logIn("alice", router);
+    Session bobs = shard.logIn("bob", router);
+    shard.runFor(1000);
+    shard.state.enterStretch();
+    shard.revoke(shard.signIn("alice").subject());
+    upgrade();
+
+    assertThat(alices.command()).contains(BARRED);
+    assertThat(bobs.command()).isEmpty();
+  }
+
+  private void upgrade() {
+    shard.take(new Delta.Upgraded(Level.NEWEST, List.of(Subject.principal("alice")), false));
+    shard.restart();
+  }
+}

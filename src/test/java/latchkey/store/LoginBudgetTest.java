@@ -1,0 +1,92 @@
+package latchkey.store;
+
+import static org.assertj.core.api.Assertions.tuple;
+import static latchkey.model.Refusal.NO_LOGIN;
+import static latchkey.store.Shard.JUMP_HOST;
+import static latchkey.store.Shard.LIFETIME_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import latchkey.model.Device;
+import latchkey.model.Platform;
+import latchkey.model.SignIn;
+import latchkey.model.Subject;
+import latchkey.store.Shard.Session;
+import latchkey.store.shells.Scope;
+import latchkey.store.shells.ShellListing.UnnamedRow;
+import latchkey.wire.Level;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a shard with login names drops, and when. */
+class LoginBudgetTest {
+  private final Shard shard = new Shard(Level.NEWEST);
+  private final Device box = shard.put("box", "192.0.2.1", Platform.EOS);
+
+  @BeforeEach
+  void keepOne() {
+    shard.budget = 1;
+    shard.loginLifetimeMs = 3 * LIFETIME_MS;
+  }
+
+  @Test
+  void theLineThatStoppedLongestAgoGoesOnceItsTokenWouldHaveExpired() {
+    Session open = logInFrom("a");
+    Session later = logInFrom("b");
+    Session earlier = logInFrom("c");
+    earlier.stop();
+    later.stop();
+
+    shard.runFor(LIFETIME_MS - 1);
+    assertThat(earlier.command()).isEmpty();
+    shard.runFor(1000);
+    assertThat(earlier.command()).contains(NO_LOGIN);
+    assertThat(later.command()).isEmpty();
+    assertThat(open.command()).isEmpty();
+  }
+
+  @Test
+  void repeatedLoginsOfASignInAreOneRow() {
+    SignIn signIn = shard.signIn("alice");
+    IntStream.range(0, 100).forEach(_ -> shard.logIn(signIn, box, JUMP_HOST));
+
+    assertThat(listing().logins()).extracting(LoginPage.Listed::shells).containsExactly(100);
+  }
+
+  @Test
+  void aPlainLineThatNeverStoppedLeavesANoteUntilAClose() {
+    shard.logIn("bob", box);
+    shard.logInPlainly("alice", box);
+    logInFrom("a");
+    shard.runFor(4 * LIFETIME_MS);
+    assertThat(listing().unnamed())
+        .extracting(it -> it.line().user(), UnnamedRow::revoked)
+        .containsExactly(tuple("alice", false));
+
+    shard.revoke(shard.signIn("alice").subject());
+    shard.pruneEveryMark();
+    assertThat(listing().unnamed()).extracting(UnnamedRow::revoked).containsExactly(true);
+    shard.closeNamesOf(Subject.principal("alice"));
+    assertThat(listing().unnamed()).isEmpty();
+  }
+
+  @Test
+  void tooManyNotesBecomeOneForTheirDevice() {
+    shard.logInPlainly("bob", box);
+    shard.logInPlainly("alice", box);
+    logInFrom("a");
+    shard.runFor(4 * LIFETIME_MS);
+
+    assertThat(shard.page(new LoginQuery("bob", "", false), 0, 9).unnamed())
+        .extracting(UnnamedRow::scope)
+        .containsExactly(Scope.DEVICE);
+  }
+
+  private Session logInFrom(String address) {
+    return shard.logIn(shard.signIn("alice"), box, address).start();
+  }
+
+  private LoginPage listing() {
+    return shard.page(new LoginQuery("", "", false), 0, 9);
+  }
+}

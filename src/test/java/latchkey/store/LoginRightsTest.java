@@ -1,0 +1,226 @@
+package latchkey.store;
+
+import static latchkey.model.Refusal.BARRED;
+import static latchkey.model.Refusal.NO_LOGIN;
+import static latchkey.model.Refusal.REVOKED;
+import static latchkey.store.Shard.JUMP_HOST;
+import static latchkey.store.Shard.LIFETIME_MS;
+import static latchkey.store.logins.SessionRecord.Kind.START;
+import static latchkey.store.logins.SessionRecord.Kind.STOP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import latchkey.model.Device;
+import latchkey.model.LoginName;
+import latchkey.model.Platform;
+import latchkey.model.Subject;
+import latchkey.store.Shard.Session;
+import latchkey.wire.Level;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a shard with login names says of commands, whatever its devices report. */
+class LoginRightsTest {
+  private final Shard shard = new Shard(Level.NEWEST);
+  private final Device nexus = shard.put("nexus", "192.0.2.1", Platform.NXOS);
+  private final Device router = shard.put("router", "192.0.2.2", Platform.IOS);
+  private final Device host = shard.put("host", "192.0.2.3", Platform.LINUX);
+
+  /** Few tasks and ids, so that records are lost, repeated, reordered and taken for one another. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void noRecordRevivesARevokedShellOrDeniesAGoodOne(int seed) {
+    var random = new SplittableRandom(seed);
+    Device box = shard.put("box", "192.0.2.9", seed % 2 == 0 ? Platform.EOS : Platform.LINUX);
+    var all = new ArrayList<>(List.of(shard.logInPlainly("alice", box)));
+    var dead = new HashSet<Session>();
+    for (int step = 0; step < 200; step++) {
+      Session some = all.get(random.nextInt(all.size()));
+      switch (random.nextInt(12)) {
+        case 0 -> all.add(shard.logIn("alice", box));
+        case 1 -> all.add(shard.logIn(some.signIn, box, JUMP_HOST));
+        case 2 -> {
+          shard.revoke(some.token());
+          all.stream()
+              .filter(it -> it.signIn.equals(some.signIn) || !it.line.loginName().isOfASignIn())
+              .forEach(dead::add);
+        }
+        case 3 -> shard.restart();
+        default ->
+            some.account(
+                random.nextBoolean() ? START : STOP,
+                "t".repeat(random.nextInt(3)),
+                random.nextInt(50));
+      }
+      shard.runFor(200);
+      assertThat(all)
+          .filteredOn(it -> it.command().isPresent())
+          .containsExactlyInAnyOrderElementsOf(dead);
+    }
+    assertThat(dead).isNotEmpty();
+  }
+
+  @Test
+  void aRetiredNameIsRefusedWithTheOneToUseUntilACloseAndItsLoginsStayDead() {
+    Session stolen = shard.logInPlainly("alice", nexus).start();
+    shard.revoke(stolen.token());
+    stolen.stop();
+
+    Session next = shard.mint("alice", nexus);
+    Redemption refused = next.redeem(0, JUMP_HOST);
+    assertThat(refused.refusal()).contains(BARRED);
+    assertThat(refused.freeNumber()).isEqualTo(next.given);
+
+    shard.closeNamesOf(Subject.principal("alice"));
+    assertThat(stolen.command()).contains(REVOKED);
+    assertThat(shard.logInPlainly("alice", nexus).command()).isEmpty();
+  }
+
+  @Test
+  void aShardThatHasLostEveryDiskGivesNoRevokedShellsName() {
+    Session stolen = shard.logIn("alice", nexus);
+    var rebuilt = new Shard(Level.NEWEST);
+    rebuilt.put("nexus", "192.0.2.1", Platform.NXOS);
+    rebuilt.revoke(stolen.token());
+
+    assertThat(rebuilt.logIn(stolen.signIn, nexus, JUMP_HOST).given).isNotEqualTo(stolen.given);
+    assertThat(rebuilt.mint(stolen.signIn, nexus).redeem(stolen.line).refusal()).contains(BARRED);
+  }
+
+  @Test
+  void logoutsEndALineWithTheLastOfHundredsOfSignIns() {
+    List<Session> runs =
+        Stream.generate(() -> shard.logInPlainly("alice", nexus)).limit(300).toList();
+    for (Session run : runs.reversed()) {
+      assertThat(run.command()).isEmpty();
+      shard.logOut(run.signIn);
+    }
+    assertThat(runs.getFirst().command()).contains(NO_LOGIN);
+  }
+
+  @Test
+  void aLongShellOutlastsThousandsOfRunsThatLogOut() {
+    Session lasting = shard.logInPlainly("alice", nexus);
+    for (int run = 0; run < 1500; run++) {
+      shard.logOut(shard.logInPlainly("alice", nexus).signIn);
+    }
+    assertThat(lasting.command()).isEmpty();
+  }
+
+  @Test
+  void rightsEndWithTheLinesNewestLogin() {
+    Session first = shard.logIn("alice", nexus);
+    shard.runFor(1000);
+    shard.logIn(first.signIn, nexus, JUMP_HOST);
+
+    shard.runFor(LIFETIME_MS - 1);
+    assertThat(first.command()).isEmpty();
+    shard.runFor(1);
+    assertThat(first.command()).contains(NO_LOGIN);
+  }
+
+  @Test
+  void aLinuxShellMayNameAnyRemoteAddress() {
+    Session shell = shard.logIn("alice", host);
+    shell.line = shell.line.from("UNK");
+    assertThat(shell.command()).isEmpty();
+  }
+
+  @Test
+  void aBoxKeepsItsLoginsWhenItsRecordBecomesANetwork() {
+    Session shell = shard.logIn("alice", nexus);
+    shard.boxInNetwork = "192.0.2.1";
+
+    assertThat(shell.movedTo(shard.put("nexus", "192.0.2.0/31", Platform.NXOS)).command())
+        .isEmpty();
+  }
+
+  @Test
+  void aLoginOnANetworksPortIsNotHiddenByOneFromWhenItWasAHost() {
+    shard.logIn("alice", router);
+    shard.boxInNetwork = "192.0.2.2";
+    Session stolen = shard.logIn("alice", shard.put("router", "192.0.2.2/31", Platform.IOS));
+    stolen.movedTo(shard.put("router", "192.0.2.2", Platform.IOS));
+    shard.revoke(stolen.token());
+
+    assertThat(stolen.command()).isPresent();
+  }
+
+  @Test
+  void aLoginReplacesARevokedOneOnItsPortOnlyIfItsTokenIsNewer() {
+    Session older = shard.mint("alice", router);
+    Session stolen = shard.logIn("alice", router);
+    shard.revoke(stolen.token());
+
+    assertThat(older.redeem(stolen.line).refusal()).contains(BARRED);
+    assertThat(stolen.command()).contains(REVOKED);
+    assertThat(shard.logIn("alice", router).command()).isEmpty();
+  }
+
+  @Test
+  void ofLoginsThatShareAPortALogoutEndsOneAndARevocationAll() {
+    Session first = shard.mint("alice", router);
+    Session second = shard.logIn("alice", router);
+    first.redeem(second.line);
+
+    shard.logOut(first.signIn);
+    assertThat(second.command()).isEmpty();
+    shard.revoke(first.token());
+    assertThat(second.command()).contains(BARRED);
+  }
+
+  @Test
+  void aPortIsEndedByItsUsersOtherMarksOnlyAfterARestartInDoubt() {
+    Session shell = shard.logIn("alice", router);
+    shard.state.enterStretch();
+    Session later = shard.logIn(shell.signIn, router, "elsewhere");
+    assertThat(shell.command()).isEmpty();
+
+    shard.revoke(shard.signIn("alice").subject());
+    assertThat(shell.command()).contains(BARRED);
+    assertThat(later.command()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevokedRadiusShellGetsNoRightsFromALoginOnItsPort(boolean thatComesLate) {
+    Session good = shard.mint("alice", router);
+    if (!thatComesLate) {
+      good.redeem(good.line);
+    }
+    shard.revoke(shard.logInOverRadius(shard.signIn("alice"), router, "2").token());
+    good.redeem(good.line);
+
+    assertThat(good.command()).contains(BARRED);
+  }
+
+  @Test
+  void nxosIsOfferedSixteenSignInNamesOfAPrincipalInADay() {
+    List<Session> named = Stream.generate(() -> shard.mint("alice", nexus)).limit(16).toList();
+
+    assertThat(named).allMatch(it -> LoginName.isSignInTag(it.given));
+    assertThat(shard.mint("alice", nexus).given).isZero();
+    assertThat(shard.mint(named.getFirst().signIn, nexus).given).isEqualTo(named.getFirst().given);
+    assertThat(shard.mint("bob", nexus).given).isNotZero();
+    shard.nowMs += Duration.ofHours(25).toMillis();
+    shard.runFor(1);
+    assertThat(shard.mint("alice", nexus).given).isNotZero();
+  }
+
+  @Test
+  void aLinuxHostIsOfferedThePlainNameWhileItsLoginsComeOverRadius() {
+    shard.revoke(Subject.principal("alice"));
+    assertThat(shard.mint("alice", host).given).isNotZero();
+
+    shard.logInOverRadius(shard.signIn("bob"), host, "1");
+    assertThat(shard.mint("alice", host).given).isZero();
+    shard.logIn("bob", host);
+    assertThat(shard.mint("alice", host).given).isNotZero();
+  }
+}

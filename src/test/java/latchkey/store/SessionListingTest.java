@@ -1,0 +1,253 @@
+package latchkey.store;
+
+import static latchkey.store.Shard.LIFETIME_MS;
+import static latchkey.store.logins.SessionRecord.Kind.START;
+import static latchkey.store.logins.SessionRecord.Kind.STOP;
+import static latchkey.store.logins.SessionRecord.Kind.USE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Platform;
+import latchkey.model.Subject;
+import latchkey.store.Shard.Session;
+import latchkey.store.shells.Scope;
+import latchkey.store.shells.ShellListing.UnnamedRow;
+import latchkey.testing.KnownIssue;
+import latchkey.wire.Level;
+import org.junit.jupiter.api.Test;
+
+/** What a shard with login names lists, and what it offers to be disconnected. */
+class SessionListingTest {
+  private static final LoginQuery ALL = new LoginQuery("", "", false);
+  private static final LoginQuery TO_DISCONNECT = LoginQuery.toDisconnect("", "");
+  private static final Subject ALICE = Subject.principal("alice");
+
+  private final Shard shard = new Shard(Level.NEWEST);
+  private final Device junos = shard.put("junos", "192.0.2.1", Platform.JUNOS);
+
+  @Test
+  void aLineIsListedUntilItHasHadAStopForEachSessionWhateverTheirTimes() {
+    Session shell = shard.logIn("alice", junos);
+    shard.runFor(40_000);
+    shell.account(START, "").account(START, "").account(START, "");
+
+    shell.account(STOP, "", -1).account(STOP, "", -1).account(STOP, "");
+    assertThat(tokens(ALL)).containsExactly(shell.token());
+    shell.account(STOP, "");
+    assertThat(tokens(ALL)).isEmpty();
+  }
+
+  @Test
+  void aFurtherSessionIsListedOnceAndUnderItsLogin() {
+    Session shell = shard.logIn("alice", junos).account(START, "").account(STOP, "");
+    shard.revoke(shell.signIn.subject());
+    assertThat(tokens(LoginQuery.UNSTOPPABLE)).isEmpty();
+
+    shell.account(START, "");
+    assertThat(tokens(LoginQuery.UNSTOPPABLE)).containsExactly(shell.token());
+    assertThat(page(ALL).unnamed()).isEmpty();
+    shell.account(STOP, "");
+    assertThat(tokens(ALL)).isEmpty();
+  }
+
+  @Test
+  void aRequestListsALineAgain() {
+    Session shell = shard.logIn("alice", junos).account(STOP, "").account(USE, "").account(USE, "");
+    assertThat(page(ALL).logins()).extracting(LoginPage.Listed::shells).containsExactly(1);
+    shell.account(STOP, "");
+    assertThat(tokens(ALL)).isEmpty();
+  }
+
+  @Test
+  void aStopThatOvertakesItsStartEndsItsSession() {
+    radius().account(STOP, "A").account(START, "A");
+    assertThat(tokens(ALL)).isEmpty();
+  }
+
+  @Test
+  void theStopOfASessionWhoseStartWasLostHidesNoOtherWithATaskId() {
+    Session shell = radius().account(START, "A").account(STOP, "B");
+    assertThat(tokens(ALL)).containsExactly(shell.token());
+  }
+
+  /** One session that has come and gone sends the same records. */
+  @Test
+  @KnownIssue
+  void norOneWithNone() {
+    Session shell = shard.logIn("alice", junos).account(START, "").account(STOP, "");
+    shard.revoke(ALICE);
+    assertThat(tokens(LoginQuery.UNSTOPPABLE)).containsExactly(shell.token());
+  }
+
+  @Test
+  void aRevokedRadiusLoginThatSeemsStoppedIsOfferedUntilItsDeviceHasAnswered() {
+    Session shell = radius().account(START, "A").account(STOP, "A");
+    assertThat(tokens(TO_DISCONNECT)).isEmpty();
+    shard.revoke(shell.token());
+
+    LoginPage.Listed listed = page(TO_DISCONNECT).logins().getFirst();
+    assertThat(listed.lineRefusal()).as("no good login is beside it").isPresent();
+    shard.state.apply(
+        new StoreCommand.Close(shell.line, Scope.LINE, listed.seen().confirmedByTheDevice()));
+    assertThat(tokens(TO_DISCONNECT)).isEmpty();
+  }
+
+  @Test
+  void butNotBesideAGoodLoginOnItsPort() {
+    Session stopped = radius().account(STOP, "A");
+    radius();
+    shard.revoke(stopped.token());
+    assertThat(tokens(TO_DISCONNECT)).isEmpty();
+  }
+
+  @Test
+  void aMarkOnASignInFindsAFurtherRadiusSessionAfterAHundredLaterLogins() {
+    Session first = radius().account(STOP, "A");
+    IntStream.range(0, 100)
+        .forEach(at -> shard.logInOverRadius(first.signIn, junos, "1").account(STOP, "S" + at));
+    radius();
+    shard.revoke(first.signIn.subject());
+    first.account(START, first.classed("B"));
+
+    assertThat(page(TO_DISCONNECT).logins())
+        .extracting(it -> it.login().task())
+        .containsExactly(first.classed("B"));
+    first.account(STOP, first.classed("B"));
+    assertThat(page(LoginQuery.UNSTOPPABLE))
+        .isEqualTo(new LoginPage(List.of(), List.of(), 0, List.of()));
+  }
+
+  @Test
+  void aSessionOfAForgottenLoginIsListedAndEndedByALaterMarkOnItsUser() {
+    forgottenSession();
+    assertThat(page(ALL).unnamed()).extracting(UnnamedRow::revoked).containsExactly(false);
+
+    shard.revoke(ALICE);
+    assertThat(page(TO_DISCONNECT).unnamed())
+        .extracting(UnnamedRow::hitWhileOpen)
+        .containsExactly(true);
+  }
+
+  /**
+   * Its Class does not say whose token it was, and the session of a good sign-in must be spared.
+   */
+  @Test
+  @KnownIssue
+  void andByOneOnItsSignIn() {
+    shard.revoke(forgottenSession().signIn.subject());
+    assertThat(page(TO_DISCONNECT).unnamed())
+        .anyMatch(it -> it.hitWhileOpen() || !it.hitTasks().isEmpty());
+  }
+
+  @Test
+  void aMarkOnAnUnspentTokenEndsNoSessionOfLoginsThatHaveLostTheirNames() {
+    IntStream.range(0, 100).forEach(at -> radius().account(START, "S" + at));
+    shard.revoke(shard.mint("alice", junos).token());
+
+    assertThat(tokens(TO_DISCONNECT)).isEmpty();
+    assertThat(page(TO_DISCONNECT).unnamed())
+        .singleElement()
+        .matches(it -> !it.hitWhileOpen() && it.hitTasks().isEmpty());
+  }
+
+  @Test
+  void pruningRevokesNoExpiredShellAndForgetsNoMarkOnOne() {
+    shard.logIn("bob", junos);
+    Session stolen = shard.logIn("alice", junos);
+    shard.revoke(stolen.token());
+    shard.runFor(2 * LIFETIME_MS);
+    shard.pruneEveryMark();
+
+    assertThat(tokens(LoginQuery.UNSTOPPABLE)).containsExactly(stolen.token());
+  }
+
+  @Test
+  void aCloseUnlistsForGoodOnlyTheLoginsThatHadEnded() {
+    shard.revoke(shard.logIn("alice", junos).token());
+    Session good = shard.logIn("alice", junos);
+    shard.closeNamesOf(ALICE);
+    assertThat(tokens(ALL)).containsExactly(good.token());
+
+    shard.runFor(2000);
+    shard.revoke(ALICE);
+    assertThat(tokens(LoginQuery.UNSTOPPABLE)).containsExactly(good.token());
+  }
+
+  @Test
+  void theCloseOfALineIsRefusedIfALoginCameSinceItsListing() {
+    Session first = shard.logIn("alice", junos);
+    var close =
+        new StoreCommand.Close(first.line, Scope.LINE, page(ALL).logins().getFirst().seen());
+    shard.logIn("alice", junos);
+
+    assertThatThrownBy(() -> shard.state.apply(close)).hasMessageContaining("has changed");
+    shard.close();
+    assertThat(tokens(ALL)).isEmpty();
+  }
+
+  @Test
+  void aMarkOnARenamedDeviceFindsItsEarlierSessionsAndEndsNoWholeLine() {
+    Session shell = radius();
+    shard.put("renamed", "192.0.2.1", Platform.JUNOS, new Edit.RemoveDevice("junos"));
+    assertThat(tokens(TO_DISCONNECT)).isEmpty();
+    shard.revoke(Subject.device("renamed"));
+
+    assertThat(tokens(new LoginQuery("", "renamed", true))).containsExactly(shell.token());
+    assertThat(page(TO_DISCONNECT).logins().getFirst().lineRefusal()).isEmpty();
+  }
+
+  @Test
+  void aShardThatHasLostStateSaysThatAnybodyMayHaveAnUnstoppableShell() {
+    shard.state.enterEra(1);
+    shard.revoke(ALICE);
+
+    assertThat(page(new LoginQuery("alice", "", true)).unnamed())
+        .extracting(it -> it.line().device())
+        .containsExactly("junos");
+    assertThat(page(new LoginQuery("bob", "", true)).unnamed()).isEmpty();
+    shard.closeNamesOf(Subject.device("junos"));
+    assertThat(page(new LoginQuery("", "junos", false)).unnamed()).isEmpty();
+  }
+
+  @Test
+  void pagesShowEachLoginOnce() {
+    List<Subject> all =
+        IntStream.range(0, 30)
+            .mapToObj(
+                at -> shard.logInOverRadius(shard.signIn("alice"), junos, "p" + at / 4).token())
+            .toList();
+    for (LoginQuery query : List.of(ALL, new LoginQuery("alice", "junos", false))) {
+      var seen = new ArrayList<Subject>();
+      long after = 0;
+      do {
+        LoginPage page = shard.page(query, after, 7);
+        page.logins().forEach(it -> seen.add(it.login().token().subject()));
+        after = page.next();
+      } while (after != 0);
+      assertThat(seen).isEqualTo(all);
+    }
+  }
+
+  private Session forgottenSession() {
+    Session shell = radius().account(STOP, "A");
+    shard.runFor(2 * LIFETIME_MS);
+    return shell.account(START, shell.classed("B"));
+  }
+
+  private Session radius() {
+    return shard.logInOverRadius(shard.signIn("alice"), junos, "1");
+  }
+
+  private LoginPage page(LoginQuery query) {
+    return shard.page(query, 0, 1000);
+  }
+
+  private List<Subject> tokens(LoginQuery query) {
+    return page(query).logins().stream().map(it -> it.login().token().subject()).toList();
+  }
+}
