@@ -1,5 +1,6 @@
 package latchkey.model;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -111,12 +112,26 @@ public final class Estate {
 
   /** The line with the name of the record that has its box now, if that is another. */
   public Line underItsPresentRecord(Line line) {
-    Place last = lastPlaceOf(line.device());
-    if (last == null || (line.box().isEmpty() && devices.get(line.device()) != null)) {
+    String name = line.device();
+    if (line.box().isEmpty() && devices.get(name) != null) {
       return line;
     }
-    Device holder = deviceAt(line.box().isEmpty() ? last.prefix() : Prefix.parse(line.box()));
-    return holder == null ? line : line.onDevice(holder.name());
+    Prefix box = line.box().isEmpty() ? null : Prefix.parse(line.box());
+    for (var passed = new HashSet<String>(); passed.add(name); box = null) {
+      Place last = lastPlaceOf(name);
+      if (last == null) {
+        break;
+      }
+      Prefix address = box != null ? box : last.prefix();
+      Device holder = deviceAt(address);
+      if (holder != null) {
+        return line.onDevice(holder.name());
+      }
+      // Whichever record had the address last has taken the box along.
+      Lineage.Origin left = lineages.vacated().get(address);
+      name = left == null ? name : left.from().place().name();
+    }
+    return line;
   }
 
   /** The record by which Disconnect-Requests are sent for the line, if any are. */

@@ -80,7 +80,7 @@ public record Line(
     return new Line(device, user, address, port, kind, number, box);
   }
 
-  Line onDevice(String name) {
+  public Line onDevice(String name) {
     return new Line(name, user, remoteAddress, port, kind, number, box);
   }
 

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,16 @@ public record Lineages(
       }
     }
     return places.values().stream();
+  }
+
+  /** The device's name, and that of each record whose boxes it may have. */
+  public Set<String> namesBehind(String device) {
+    var names = new HashSet<>(Set.of(device));
+    Lineage heir = of(device);
+    if (heir != null) {
+      placesLeftSince(heir, -1).forEach(place -> names.add(place.name()));
+    }
+    return names;
   }
 
   /** The record by which Disconnect-Requests are sent for a device's lines, if any are. */

@@ -225,7 +225,7 @@ final class CountedLines implements Lines, Lines.Freight {
   }
 
   @Override
-  public void stateLost(long markIndexBefore, boolean proven, long nowMs) {
+  public void stateLost(long markIndexBefore, boolean endsTokens, long nowMs) {
     shells.stateLost(markIndexBefore, nowMs);
   }
 

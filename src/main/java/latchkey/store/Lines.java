@@ -78,9 +78,12 @@ sealed interface Lines permits FirstLevelLines, CountedLines, NamedLines {
   /**
    * Shells may be open that this state lacks. No mark up to this index hit one.
    *
-   * @param proven false if it may have been only a loss of power
+   * @param endsTokens false if every token that the shard holds is surely unspent
    */
-  default void stateLost(long markIndexBefore, boolean proven, long nowMs) {}
+  default void stateLost(long markIndexBefore, boolean endsTokens, long nowMs) {}
+
+  /** The shard is known to have gone back to a state that it had at this index. */
+  default void wentBackTo(long markIndex) {}
 
   /** Null at the first feature level, which has no growth. */
   default @Nullable Freight freight() {

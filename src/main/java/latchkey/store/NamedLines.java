@@ -159,8 +159,8 @@ final class NamedLines implements Lines, Lines.Freight {
   }
 
   @Override
-  public void stateLost(long markIndexBefore, boolean proven, long nowMs) {
-    loss = loss.andAnother(markIndexBefore, proven, nowMs);
+  public void stateLost(long markIndexBefore, boolean endsTokens, long nowMs) {
+    loss = loss.andAnother(markIndexBefore, endsTokens, nowMs);
     // Nothing but an admin can end a forgotten shell that never asks.
     Stream<String> unasked =
         mirror
@@ -171,9 +171,11 @@ final class NamedLines implements Lines, Lines.Freight {
             .filter(it -> !it.platform().mayAskAboutCommands() && home.holds().test(Place.of(it)))
             .map(Device::name);
     book.noteEveryDeviceAnd(unasked, markIndexBefore, nowMs);
-    if (proven) {
-      book.wentBackTo(markIndexBefore);
-    }
+  }
+
+  @Override
+  public void wentBackTo(long markIndex) {
+    book.wentBackTo(markIndex);
   }
 
   @Override
@@ -218,7 +220,7 @@ final class NamedLines implements Lines, Lines.Freight {
   @Override
   public FrozenPart freeze() {
     return FrozenPart.all(
-        FrozenPart.ofLongs(loss.block(), loss.markIndex(), loss.atMs(), loss.provenAtMs()),
+        FrozenPart.ofLongs(loss.block(), loss.markIndex(), loss.atMs(), loss.tokensEndedAtMs()),
         upkeep.freeze(),
         book.freeze());
   }

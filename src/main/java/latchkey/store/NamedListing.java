@@ -2,6 +2,7 @@ package latchkey.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import latchkey.model.Estate;
 import latchkey.model.Line;
 import latchkey.store.logins.Entry;
@@ -25,6 +26,7 @@ final class NamedListing {
   private final Estate estate;
   private final StoreRequest.ListLogins request;
   private final LoginQuery query;
+  private final Set<String> devices;
   private final List<LoginPage.Listed> named = new ArrayList<>();
   private final List<UnnamedRow> unnamed = new ArrayList<>();
 
@@ -34,6 +36,7 @@ final class NamedListing {
     this.request = request;
     estate = judge.view().estate();
     query = request.query();
+    devices = estate.lineages().namesBehind(query.device());
   }
 
   /** Call it once. */
@@ -75,7 +78,9 @@ final class NamedListing {
   }
 
   private boolean isWanted(Line line) {
-    return query.names(line) || query.names(estate.underItsPresentRecord(line));
+    boolean mayBeItsBox = line.box().isEmpty() && devices.contains(line.device());
+    return query.names(mayBeItsBox ? line.onDevice(query.device()) : line)
+        || query.names(estate.underItsPresentRecord(line));
   }
 
   /** Gives the place of the first row for which there is no room, if there is one. */

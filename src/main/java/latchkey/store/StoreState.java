@@ -158,11 +158,7 @@ final class StoreState implements StateMachine<StoreCommand> {
       case StoreCommand.Diverged() -> done(() -> confirmedAtMs = Divergence.CONFIRMED_AT_MS);
       case StoreCommand.EndDoubt end -> done(() -> endDoubt(end));
       case StoreCommand.Lost(long entryMs) ->
-          done(
-              () ->
-                  outages
-                      .around(entryMs)
-                      .ifPresent(outage -> allowForLostState(outage.markIndex())));
+          done(() -> outages.around(entryMs).ifPresent(this::allowFor));
     };
   }
 
@@ -201,7 +197,7 @@ final class StoreState implements StateMachine<StoreCommand> {
   @Override
   public void enterEra(long era) {
     overridden = true;
-    allowForLostState(mirror.index());
+    allowForLostState(mirror.index(), true);
   }
 
   @Override
@@ -234,21 +230,29 @@ final class StoreState implements StateMachine<StoreCommand> {
         .ifPresent(outage -> allowForLostShells(outage.markIndex(), false));
   }
 
-  /** Spends, marks and promises may be gone: trust none of them until it is learnt afresh. */
-  private void allowForLostState(long markIndexBefore) {
-    outages.clear();
-    tokens.dropUnspent();
-    lines.mayHaveMissedLogins(tokens.newestMint());
+  /** A restart in doubt after that outage has ended every token that was older. */
+  private void allowFor(Outages.Outage lost) {
+    boolean ended = Feature.LOGIN_NAMES.isOnAt(level()) && lost.toMs() <= outages.restartedAtMs();
+    allowForLostState(lost.markIndex(), !ended);
+  }
 
-    allowForLostShells(markIndexBefore, true);
+  /** Spends, marks and promises may be gone: trust none of them until it is learnt afresh. */
+  private void allowForLostState(long markIndexBefore, boolean endsTokens) {
+    outages.clear();
+    if (endsTokens) {
+      tokens.dropUnspent();
+      lines.mayHaveMissedLogins(tokens.newestMint());
+    }
+    lines.wentBackTo(markIndexBefore);
+    allowForLostShells(markIndexBefore, endsTokens);
     promises.forget();
     confirmedAtMs = 0;
   }
 
-  private void allowForLostShells(long markIndexBefore, boolean proven) {
+  private void allowForLostShells(long markIndexBefore, boolean endsTokens) {
     tokens.doubtNames();
     transfers.stateLost();
-    lines.stateLost(markIndexBefore, proven, nowMs);
+    lines.stateLost(markIndexBefore, endsTokens, nowMs);
   }
 
   @Override

@@ -262,9 +262,9 @@ final class Transfers {
     }
     if (inDoubt) {
       inDoubt = false;
-      boolean proven = parcel.leftAtMs() < loss().lastProvenAtMs() + Tokens.CLOCK_SLACK_MS;
-      if (proven || parcel.leftAtMs() < restartedAtMs || !tellsLossesApart()) {
-        distrust(loss().markIndex(), proven, nowMs);
+      boolean endsTokens = parcel.leftAtMs() < loss().lastEndOfTokensMs() + Tokens.CLOCK_SLACK_MS;
+      if (endsTokens || parcel.leftAtMs() < restartedAtMs || !tellsLossesApart()) {
+        distrust(loss().markIndex(), endsTokens, nowMs);
       }
     }
   }
@@ -272,15 +272,16 @@ final class Transfers {
   /** The sender has found out that it had lost state before it packed the last step, or since. */
   void allowFor(Loss senders, long nowMs) {
     if (!hasAllowedFor(senders) || mayHaveServedAgain(senders)) {
-      long provenAtMs = senders.lastProvenAtMs();
-      boolean proven =
-          provenAtMs > 0 && allowedFor.stream().noneMatch(it -> it.lastProvenAtMs() == provenAtMs);
+      long tokensEndedAtMs = senders.lastEndOfTokensMs();
+      boolean endsTokens =
+          tokensEndedAtMs > 0
+              && allowedFor.stream().noneMatch(it -> it.lastEndOfTokensMs() == tokensEndedAtMs);
       if (Feature.CAUTIOUS_RESTORES.isOnAt(mirror.level())) {
         allowedFor.add(senders);
       }
       sendersLoss = senders.block();
       freight().share(senders);
-      distrust(senders.markIndex(), proven, nowMs);
+      distrust(senders.markIndex(), endsTokens, nowMs);
     }
   }
 
@@ -390,13 +391,13 @@ final class Transfers {
     return Feature.LOGIN_NAMES.isOnAt(mirror.level());
   }
 
-  /** A shard that only may have lost state ended its tokens as it restarted, before any left it. */
-  private void distrust(long markIndexBefore, boolean proven, long nowMs) {
-    if (proven || !tellsLossesApart()) {
+  /** Most losses end no token here, since their shard ended its own as it restarted. */
+  private void distrust(long markIndexBefore, boolean endsTokens, long nowMs) {
+    if (endsTokens || !tellsLossesApart()) {
       tokens.dropUnspent();
     }
     lines.get().mayHaveMissedLogins(tokens.newestMint());
-    lines.get().stateLost(markIndexBefore, proven, nowMs);
+    lines.get().stateLost(markIndexBefore, endsTokens, nowMs);
   }
 
   private Lines.Freight freight() {

@@ -1,10 +1,10 @@
 package latchkey.store;
 
-import static org.assertj.core.api.Assertions.tuple;
 import static latchkey.model.Refusal.NO_LOGIN;
 import static latchkey.store.Shard.JUMP_HOST;
 import static latchkey.store.Shard.LIFETIME_MS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.util.stream.IntStream;
 import latchkey.model.Device;

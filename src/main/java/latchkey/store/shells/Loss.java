@@ -8,25 +8,26 @@ import latchkey.wire.Since;
  * @param block tells it from earlier ones, and is 0 if nothing was ever lost. Where names have
  *     numbers, it is that of the numbers which no lost shell can have
  * @param markIndex no mark up to this one hit a lost shell
- * @param provenAtMs see {@link #lastProvenAtMs}. It is 0 at a level that takes each for proven
+ * @param tokensEndedAtMs see {@link #lastEndOfTokensMs}. It is 0 at a level where each counts as
+ *     one that did
  */
-public record Loss(long block, long markIndex, long atMs, @Since(5) long provenAtMs) {
+public record Loss(long block, long markIndex, long atMs, @Since(5) long tokensEndedAtMs) {
   public static final Loss NONE = new Loss(0, 0, 0, 0);
 
   private static final long NEVER = -1;
 
   /**
-   * When the shard last found that it had surely lost state, which may include spends; or less than
+   * When a loss last made the shard end its unspent tokens, later than at its restart; or less than
    * 1.
    */
-  public long lastProvenAtMs() {
-    return provenAtMs == 0 ? atMs : provenAtMs;
+  public long lastEndOfTokensMs() {
+    return tokensEndedAtMs == 0 ? atMs : tokensEndedAtMs;
   }
 
   /** With one more. Its time tells it from any other, also from one that has been forgotten. */
-  public Loss andAnother(long markIndexBefore, boolean proven, long nowMs) {
+  public Loss andAnother(long markIndexBefore, boolean endsTokens, long nowMs) {
     return with(
-        new Loss(Math.max(block + 1, nowMs), markIndexBefore, nowMs, proven ? nowMs : NEVER));
+        new Loss(Math.max(block + 1, nowMs), markIndexBefore, nowMs, endsTokens ? nowMs : NEVER));
   }
 
   /** One that stands for both. */
@@ -38,6 +39,6 @@ public record Loss(long block, long markIndex, long atMs, @Since(5) long provenA
         Math.max(block, other.block),
         Math.min(markIndex, other.markIndex),
         Math.max(atMs, other.atMs),
-        Math.max(lastProvenAtMs(), other.lastProvenAtMs()));
+        Math.max(lastEndOfTokensMs(), other.lastEndOfTokensMs()));
   }
 }
