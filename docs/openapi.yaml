@@ -1037,6 +1037,10 @@ components:
         slowest_sync_ms: {type: integer, description: Of a member's writes to its log in the last 5 s.}
         copies: {$ref: "#/components/schemas/Copies"}
         exports: {type: array, items: {$ref: "#/components/schemas/Export"}}
+        warnings:
+          type: array
+          items: {type: string}
+          description: "What the process still works in spite of: names that do not resolve, or a certificate that expires within 21 days."
     Copies:
       type: object
       description: A store member's copies of the audit log.

@@ -71,6 +71,19 @@ groups:
         annotations:
           summary: "{{ $labels.member }} is unwell, so its group has no member to spare. 'latchkey status' says why."
 
+      - alert: LatchkeyNamesDoNotResolve
+        expr: max by (process) (latchkey_unresolved_names) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.process }} cannot look up some host names, and uses their last addresses."
+
+      - alert: LatchkeyCertificateExpiring
+        expr: min by (process) (latchkey_certificate_expiry_timestamp_seconds) - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.process }} expires within 21 days. 'latchkey status' says which."
+
       - alert: LatchkeyUpgradeDue
         expr: min(latchkey_level_supported) > max(latchkey_level_committed)
         for: 1d

@@ -114,3 +114,17 @@ tests:
       - expr: count(max_over_time(ALERTS{alertstate="firing"}[40m]))
         eval_time: 35m
         exp_samples: []
+
+  - name: names and certificates
+    interval: 1m
+    input_series:
+      - {series: 'latchkey_unresolved_names{instance="a",process="bad"}', values: 2x10}
+      - {series: 'latchkey_unresolved_names{instance="a",process="good"}', values: 0x7 1 1 1}
+      - {series: 'latchkey_certificate_expiry_timestamp_seconds{instance="a",process="bad"}', values: 1728000x10}
+      - {series: 'latchkey_certificate_expiry_timestamp_seconds{instance="a",process="good"}', values: 1900800x10}
+    promql_expr_test:
+      - expr: count by (alertname, process) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="LatchkeyNamesDoNotResolve",process="bad"}', value: 1}
+          - {labels: '{alertname="LatchkeyCertificateExpiring",process="bad"}', value: 1}

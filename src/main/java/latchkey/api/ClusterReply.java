@@ -53,6 +53,7 @@ public record ClusterReply(
    * @param slowestSyncMs of a member's writes to its log in the last 5 s
    * @param copies a store member's, if it reports on them
    * @param exports a server's, if it has any
+   * @param warnings what it still works in spite of, such as a certificate that is about to expire
    */
   public record Node(
       String id,
@@ -64,7 +65,8 @@ public record ClusterReply(
       @Nullable String release,
       @Nullable Long slowestSyncMs,
       @Nullable Copies copies,
-      @Nullable List<Export> exports) {}
+      @Nullable List<Export> exports,
+      @Nullable List<String> warnings) {}
 
   /**
    * A store member's copies of the audit log.

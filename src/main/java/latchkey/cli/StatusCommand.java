@@ -140,6 +140,9 @@ final class StatusCommand implements Callable<Integer> {
     if (node.trouble() != null) {
       notes.add("UNWELL: " + node.trouble());
     }
+    for (String warning : requireNonNullElse(node.warnings(), List.<String>of())) {
+      notes.add("WARNING: " + warning);
+    }
     return notes;
   }
 

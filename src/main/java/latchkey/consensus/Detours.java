@@ -1,5 +1,7 @@
 package latchkey.consensus;
 
+import latchkey.link.Upkeep;
+import java.util.Optional;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -62,6 +64,11 @@ final class Detours implements Link {
   @Override
   public int levelOf(String processId) {
     return link.levelOf(processId);
+  }
+
+  @Override
+  public Optional<Upkeep> upkeep() {
+    return link.upkeep();
   }
 
   /** The way to one process. */

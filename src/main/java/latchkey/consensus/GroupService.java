@@ -117,7 +117,8 @@ public final class GroupService<Q> implements Service {
         replica.slowestCommitMs(),
         replica.slowestSyncMs(),
         Optional.ofNullable(replica.ailment()),
-        Release.NAME);
+        Release.NAME,
+ around.link().upkeep());
   }
 
   private Q allowed(Identity caller, Call.Ask ask, int level) {

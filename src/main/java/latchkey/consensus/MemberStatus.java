@@ -1,5 +1,6 @@
 package latchkey.consensus;
 
+import latchkey.link.Upkeep;
 import java.util.Optional;
 import latchkey.wire.Since;
 
@@ -24,7 +25,8 @@ public record MemberStatus(
     @Since(2) long slowestCommitMs,
     @Since(2) long slowestSyncMs,
     @Since(3) Optional<String> ailment,
-    @Since(3) String release) {
+    @Since(3) String release,
+    @Since(5) Optional<Upkeep> upkeep) {
   public static final long WINDOW_MS = 5000;
 
   private static final long HUNG_SYNC_MS = 1000;

@@ -1,20 +1,33 @@
 package latchkey.link;
 
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 
-/** A certificate with its private key. */
-public record CertifiedKey(X509Certificate certificate, PrivateKey key) {
+/**
+ * A certificate with its private key.
+ *
+ * @param chain the certificate, and then any that lead from it toward a root
+ */
+public record CertifiedKey(List<X509Certificate> chain, PrivateKey key) {
+  public CertifiedKey(X509Certificate certificate, PrivateKey key) {
+    this(List.of(certificate), key);
+  }
+
   public static CertifiedKey read(Path certificateFile, Path keyFile) throws IOException {
-    var certificate = Pem.readCertificate(certificateFile);
+    List<X509Certificate> chain = Pem.readCertificates(certificateFile);
     return new CertifiedKey(
-        certificate, Pem.readKey(keyFile, certificate.getPublicKey().getAlgorithm()));
+        chain, Pem.readKey(keyFile, chain.getFirst().getPublicKey().getAlgorithm()));
+  }
+
+  public X509Certificate certificate() {
+    return chain.getFirst();
   }
 
   @Override
   public String toString() {
-    return certificate.getSubjectX500Principal().getName();
+    return certificate().getSubjectX500Principal().getName();
   }
 }

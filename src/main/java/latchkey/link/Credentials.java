@@ -38,10 +38,12 @@ public final class Credentials {
       Executors.newFixedThreadPool(2, new DefaultThreadFactory("link-handshake", true));
 
   private final Identity identity;
+  private final Expiry expiry;
   private final SslContext listening;
   private final Map<Lane, SslContext> diallers = new EnumMap<>(Lane.class);
 
   public Credentials(List<X509Certificate> authorities, CertifiedKey own) throws IOException {
+    expiry = Expiry.of("link", own.chain()).orSooner(Expiry.of("authority", authorities));
     try {
       identity = IdentityName.in(own.certificate());
       var trusted = KeyStore.getInstance("JKS");
@@ -70,6 +72,11 @@ public final class Credentials {
 
   public Identity identity() {
     return identity;
+  }
+
+  /** The first among its own certificate and the authorities'. */
+  public Expiry expiry() {
+    return expiry;
   }
 
   SslHandler dialling(Channel channel, Lane lane) {

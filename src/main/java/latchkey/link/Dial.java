@@ -35,6 +35,7 @@ final class Dial {
   private static final long LONGEST_GAP_MS = 8000;
 
   private final Credentials credentials;
+  private final AddressBook book;
   private final String processId;
   private final InetSocketAddress address;
   private final Lane lane;
@@ -44,6 +45,7 @@ final class Dial {
   /** The first is the one that is kept: the last to be heard from, or else the oldest. */
   private final List<Channel> attempts = new ArrayList<>();
 
+  private CompletableFuture<?> finding = CompletableFuture.completedFuture(null);
   private boolean heardLately;
   private long elapsedMs;
   private long gapMs = RETRY_MS;
@@ -52,11 +54,13 @@ final class Dial {
 
   private Dial(
       Credentials credentials,
+      AddressBook book,
       String processId,
       InetSocketAddress address,
       Lane lane,
       Consumer<Identity> onReached) {
     this.credentials = credentials;
+    this.book = book;
     this.processId = processId;
     this.address = address;
     this.lane = lane;
@@ -65,11 +69,12 @@ final class Dial {
 
   static Dial start(
       Credentials credentials,
+      AddressBook book,
       String processId,
       InetSocketAddress address,
       Lane lane,
       Consumer<Identity> onReached) {
-    var dial = new Dial(credentials, processId, address, lane, onReached);
+    var dial = new Dial(credentials, book, processId, address, lane, onReached);
     dial.result.whenCompleteAsync((_, _) -> dial.keepOnly(0), Transport.BACKGROUND);
     Transport.BACKGROUND.execute(dial::tick);
     return dial;
@@ -134,15 +139,9 @@ final class Dial {
     }
   }
 
-  /** A name is looked up for each attempt, on a thread of its own because the look-up blocks. */
   private void resolveAndAttempt() {
-    if (address.isUnresolved()) {
-      CompletableFuture.supplyAsync(
-              () -> new InetSocketAddress(address.getHostString(), address.getPort()),
-              Thread::startVirtualThread)
-          .thenAcceptAsync(this::attempt, Transport.BACKGROUND);
-    } else {
-      attempt(address);
+    if (finding.isDone()) {
+      finding = book.find(address).thenAcceptAsync(this::attempt, Transport.BACKGROUND);
     }
   }
 

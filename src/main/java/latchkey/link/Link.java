@@ -1,5 +1,6 @@
 package latchkey.link;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import latchkey.wire.Level;
 
@@ -19,5 +20,10 @@ public interface Link {
    */
   default int levelOf(String processId) {
     return Level.NEWEST;
+  }
+
+  /** Empty for a link that needs no names or certificates. */
+  default Optional<Upkeep> upkeep() {
+    return Optional.empty();
   }
 }

@@ -53,7 +53,7 @@ final class SoleKeyManager extends X509ExtendedKeyManager {
 
   @Override
   public X509Certificate[] getCertificateChain(String alias) {
-    return new X509Certificate[] {own.certificate()};
+    return own.chain().toArray(X509Certificate[]::new);
   }
 
   @Override

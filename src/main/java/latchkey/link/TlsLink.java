@@ -1,5 +1,6 @@
 package latchkey.link;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.net.InetSocketAddress;
@@ -16,26 +17,26 @@ public final class TlsLink implements Link, AutoCloseable {
 
   private final NettyLoop loop;
   private final Credentials credentials;
+  private final AddressBook book;
   private final Function<String, @Nullable InetSocketAddress> addresses;
   private final Map<Route, Peer> peers = new ConcurrentHashMap<>();
   private final Map<String, Integer> levels = new ConcurrentHashMap<>();
 
-  /**
-   * @param addresses where this process dials each other one; an unresolved address is looked up at
-   *     each dial
-   */
+  /** For addresses that never change. */
   public TlsLink(
       NettyLoop loop, Credentials credentials, Map<String, InetSocketAddress> addresses) {
-    this(loop, credentials, Map.copyOf(addresses)::get);
+    this(loop, credentials, new AddressBook(), Map.copyOf(addresses)::get);
   }
 
   /** For addresses that may be added or changed, but never removed. Each dial asks again. */
   public TlsLink(
       NettyLoop loop,
       Credentials credentials,
+      AddressBook book,
       Function<String, @Nullable InetSocketAddress> addresses) {
     this.loop = loop;
     this.credentials = credentials;
+    this.book = book;
     this.addresses = addresses;
   }
 
@@ -60,6 +61,7 @@ public final class TlsLink implements Link, AutoCloseable {
                     () ->
                         Dial.start(
                             credentials,
+ book,
                             processId,
                             requireNonNull(addresses.apply(processId)),
                             lane,
@@ -70,6 +72,11 @@ public final class TlsLink implements Link, AutoCloseable {
   @Override
   public int levelOf(String processId) {
     return levels.getOrDefault(processId, Level.FIRST);
+  }
+
+  @Override
+  public Optional<Upkeep> upkeep() {
+    return Optional.of(new Upkeep(book.unresolved(), credentials.expiry()));
   }
 
   @Override

@@ -17,7 +17,7 @@ final class AuditLane {
 
   static Channel open(Node node, String name) {
     NettyLoop loop = node.own(new NettyLoop(name));
-    TlsLink link = node.own(new TlsLink(loop, node.credentials, node::addressOf));
+    TlsLink link = node.own(new TlsLink(loop, node.credentials, node.book, node::addressOf));
     return new Channel(loop, link, node.around.level()::get);
   }
 

@@ -138,6 +138,7 @@ public final class MemberNode {
                 options,
                 node.loop,
                 node.credentials,
+                node.book,
                 node.addresses,
                 listener,
                 record,
@@ -147,7 +148,7 @@ public final class MemberNode {
     if (node.config.identity().kind() == Identity.Kind.STORE) {
       audit.holdCopies(listener, () -> node.id().equals(log.leader()));
     }
-    listener.bind(listen.resolve());
+    listener.bind(node.resolve(listen));
     listener.serve(node.loop, logic.apply(log, audit));
     node.loop.every(WAIT_REPORT_MS, () -> reportWait(node, log));
     node.runUntilStopped("link " + listen);

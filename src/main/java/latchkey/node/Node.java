@@ -1,5 +1,11 @@
 package latchkey.node;
 
+import java.util.Objects;
+import latchkey.model.Layout;
+import latchkey.config.Endpoint;
+import latchkey.link.Expiry;
+import latchkey.link.AddressFile;
+import latchkey.link.AddressBook;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -28,24 +34,30 @@ final class Node {
   /** Stopping abruptly is always safe, so a part that hangs is not waited for. */
   private static final long STOP_LIMIT_MS = 10_000;
 
+  private static final String ADDRESS_FILE = ".addresses";
+  private static final long LOOK_UP_PERIOD_MS = 15_000;
+  private static final long EXPIRY_PERIOD_MS = 3_600_000;
+
   final ProcessConfig config;
   final Credentials credentials;
   final Map<String, InetSocketAddress> addresses;
+  final AddressBook book;
   final NettyLoop loop;
   private final CurrentLayout layouts;
   final Surroundings around;
 
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
 
-  private Node(ProcessConfig config) throws IOException {
+  private Node(ProcessConfig config, boolean ownsFiles) throws IOException {
     this.config = config;
     credentials = config.keys().credentials(config.identity());
     addresses =
         config.peers().entrySet().stream()
             .collect(Collectors.toMap(Map.Entry::getKey, peer -> peer.getValue().unresolved()));
+    book = new AddressBook(new AddressFile(config.auditDir().resolve(ADDRESS_FILE), ownsFiles));
     loop = own(new NettyLoop("loop"));
     layouts = new CurrentLayout(config.layout());
-    TlsLink link = own(new TlsLink(loop, credentials, this::addressOf));
+    TlsLink link = own(new TlsLink(loop, credentials, book, this::addressOf));
     around =
         new Surroundings(
             config.identity(),
@@ -60,14 +72,17 @@ final class Node {
   /** For a process that runs until it is told to stop. */
   static Node forProcess(ProcessConfig config) throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Halt.because(failure));
-    var node = new Node(config);
+    var node = new Node(config, true);
+    node.warnOf(node.credentials.expiry());
+    node.loop.execute(node::lookUpMembers);
+    node.loop.every(LOOK_UP_PERIOD_MS, node::lookUpMembers);
     Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "stop"));
     return node;
   }
 
   /** For a command that borrows a process's identity, and closes the parts itself. */
   static Node forCommand(ProcessConfig config) throws IOException {
-    return new Node(config);
+    return new Node(config, false);
   }
 
   String id() {
@@ -83,6 +98,32 @@ final class Node {
             .addressOf(member, config.identity().region())
             .map(it -> InetSocketAddress.createUnresolved(it.host(), it.port()))
             .orElse(null);
+  }
+
+  /** For a start, since it may wait for the name service. */
+  InetSocketAddress resolve(Endpoint endpoint) {
+    return book.findFresh(endpoint.unresolved());
+  }
+
+  /** Logs a certificate's expiry whenever that is near or past. */
+  void warnOf(Expiry expiry) {
+    Runnable check =
+        () ->
+            expiry
+                .warning(System.currentTimeMillis())
+                .ifPresent(it -> LOG.warn("{} needs a new certificate: {}", id(), it));
+    check.run();
+    loop.every(EXPIRY_PERIOD_MS, check);
+  }
+
+  /** A member may first be needed while the name service is down. */
+  private void lookUpMembers() {
+    Layout layout = layouts.get();
+    layout.regions().stream()
+        .flatMap(region -> layout.membersIn(region.name()).stream())
+        .map(this::addressOf)
+        .filter(Objects::nonNull)
+        .forEach(book::find);
   }
 
   /** Parts close in the reverse of the order in which they were given. */

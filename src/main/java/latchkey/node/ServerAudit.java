@@ -88,7 +88,7 @@ final class ServerAudit implements Trail, Retention {
     Channel keeping = AuditLane.open(node, "audit-copies");
     copies = AuditLane.copies(node, () -> groupTimeMs.getAsLong(), keeping, lane, shelf, false);
     node.own(() -> copies.leave().completeOnTimeout(null, LEAVE_PATIENCE_MS, MILLISECONDS).join());
-    var collector = options.syslog().map(Endpoint::resolve).orElse(null);
+    var collector = options.syslog().map(node::resolve).orElse(null);
     Syslog syslog = collector == null ? null : new Syslog(collector, node.id());
     var platforms = Platforms.in(() -> view.get());
     writer =

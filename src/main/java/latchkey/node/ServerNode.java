@@ -1,5 +1,10 @@
 package latchkey.node;
 
+import latchkey.server.metrics.UpkeepMetrics;
+import java.util.function.Supplier;
+import latchkey.link.Upkeep;
+import latchkey.link.Expiry;
+import latchkey.link.CertifiedKey;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -92,10 +97,15 @@ public final class ServerNode {
         Broker.start(
             node.around, keyring, audit, restoreMirror(), hashing(), () -> devicePortsOpen);
     log.start(broker::view, broker::timeMs, () -> broker.status().standing().serves());
-    broker.report(log::note);
+    CertifiedKey apiKey = node.config.keys().api();
+    var apiExpiry = Expiry.of("API", apiKey.chain());
+    node.warnOf(apiExpiry);
+    Supplier<Upkeep> upkeep = () -> node.around.link().upkeep().orElseThrow().and(apiExpiry);
+    broker.report(() -> log.note().with(upkeep.get()));
     String region = node.config.identity().region();
     BrokerMetrics.register(metrics, broker, audit, region);
-    MemberMetrics.register(metrics, broker, log.search, node.loop, region);
+    var upkeeps = new UpkeepMetrics(metrics, node.id(), upkeep);
+    MemberMetrics.register(metrics, broker, log.search, upkeeps, node.loop, region);
     var requests = new RequestMetrics(metrics);
     if (WARMS_UP) {
       warmUp(log, broker, region);
@@ -109,8 +119,8 @@ public final class ServerNode {
     // A closed port sends a client on to its next server at once, where a slow one would hold it.
     node.own(
         ApiServer.start(
-            config.api().resolve(),
-            node.config.keys().api(),
+            node.resolve(config.api()),
+ apiKey,
             broker,
             log.search,
             node.config.cluster(),
@@ -124,7 +134,7 @@ public final class ServerNode {
     if (CROWDED) {
       Priority.lowerCompilersAndHandshakes();
     }
-    node.own(Disconnector.start(broker, node.id(), region, config.radius().resolve().getAddress()));
+    node.own(Disconnector.start(broker, node.id(), region, node.resolve(config.radius()).getAddress()));
     node.runUntilStopped(
         "API " + config.api() + ", TACACS+ " + config.tacacs() + ", RADIUS " + config.radius());
   }
@@ -172,9 +182,9 @@ public final class ServerNode {
         sender ->
             options.proxySenders().stream().anyMatch(listed -> listed.contains(Prefix.of(sender)));
     return new DevicePorts.Options(
-        config.tacacs().resolve(),
-        config.radius().resolve(),
-        config.radiusAccounting().map(Endpoint::resolve).orElse(null),
+        node.resolve(config.tacacs()),
+        node.resolve(config.radius()),
+        config.radiusAccounting().map(node::resolve).orElse(null),
         isBalancer,
         options.threads() > 0 ? options.threads() : Math.min(CPUS, MOST_DEVICE_THREADS));
   }

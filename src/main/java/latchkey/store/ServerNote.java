@@ -1,5 +1,7 @@
 package latchkey.store;
 
+import java.util.Optional;
+import latchkey.link.Upkeep;
 import java.util.List;
 import latchkey.wire.Since;
 
@@ -11,13 +13,17 @@ import latchkey.wire.Since;
  * @param keyIds see {@link latchkey.model.Keyring#ids}
  */
 public record ServerNote(
-    String release, boolean auditDiskIsBad, List<Export> exports, @Since(4) long[] keyIds) {
+    String release, boolean auditDiskIsBad, List<Export> exports, @Since(4) long[] keyIds, @Since(5) Optional<Upkeep> upkeep) {
   public ServerNote(String release, boolean auditDiskIsBad, List<Export> exports) {
-    this(release, auditDiskIsBad, exports, new long[0]);
+    this(release, auditDiskIsBad, exports, new long[0], Optional.empty());
   }
 
   public ServerNote withKeys(long[] ids) {
-    return new ServerNote(release, auditDiskIsBad, exports, ids);
+    return new ServerNote(release, auditDiskIsBad, exports, ids, upkeep);
+  }
+
+  public ServerNote with(Upkeep its) {
+    return new ServerNote(release, auditDiskIsBad, exports, keyIds, Optional.of(its));
   }
 
   /** The age of the oldest record that a sink has not confirmed. */

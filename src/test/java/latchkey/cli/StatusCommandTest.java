@@ -1,5 +1,7 @@
 package latchkey.cli;
 
+import latchkey.link.Expiry;
+import latchkey.link.Upkeep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -37,7 +39,7 @@ class StatusCommandTest {
   void aWellClusterShowsReleasesDisksCopiesAndExportsAndHoldsUpNoRestart() {
     var export = new ClusterReply.Export("kafka", 400_000);
     var server =
-        new Node("s", "server", "current", 7L, null, null, "0.3.0", null, null, List.of(export));
+        new Node("s", "server", "current", 7L, null, null, "0.3.0", null, null, List.of(export), null);
     ClusterReply cluster = cluster(true, member(null, new Copies(0, false)), server);
 
     assertThat(StatusCommand.describe(cluster))
@@ -65,15 +67,34 @@ class StatusCommandTest {
 
   @Test
   void aDirectoryWhoseMembersAnswerButCommitNothingIsNamed() {
-    var member = new Node("d", "directory", "follower", 7L, null, null, null, null, null, null);
+    var member = new Node("d", "directory", "follower", 7L, null, null, null, null, null, null, null);
     ClusterReply cluster = cluster(false, member, member, member);
 
     assertThat(StatusCommand.describe(cluster)).contains("no revocation or other change can be");
     assertThat(Settling.obstacles(cluster)).containsExactly("no revocation can be saved");
   }
 
+  @Test
+  void aWarningIsShownAndDoesNotHoldUpTheRestartThatMendsIt() {
+    long dayMs = 86_400_000;
+    var upkeep = new Upkeep(List.of(), new Expiry("link", 900 * dayMs));
+    assertThat(upkeep.warnings(0)).isEmpty();
+    List<String> warnings =
+        new Upkeep(List.of("a.example", "b.example"), upkeep.expiry())
+            .and(new Expiry("API", 20 * dayMs))
+            .warnings(0);
+    ClusterReply cluster =
+        cluster(true, new Node("s", "server", "current", 7L, null, null, null, null, null, null, warnings));
+
+    assertThat(StatusCommand.describe(cluster))
+        .contains(
+            "WARNING: 2 names do not resolve, such as a.example",
+            "WARNING: its API certificate expires at 1970-01-21T00:00:00Z");
+    assertThat(Settling.obstacles(cluster)).isEmpty();
+  }
+
   private static Node member(String trouble, Copies copies) {
-    return new Node("store-1", "store", "follower", 7L, null, trouble, "0.3.0", 4L, copies, null);
+    return new Node("store-1", "store", "follower", 7L, null, trouble, "0.3.0", 4L, copies, null, null);
   }
 
   private static ClusterReply cluster(boolean canSave, Node... nodes) {

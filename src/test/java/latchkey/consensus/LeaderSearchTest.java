@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 /** Hundreds of servers search at once, and must not keep a busy group from electing a leader. */
 class LeaderSearchTest implements LeaderSearch.Client {
   private static final MemberStatus FOLLOWER =
-      new MemberStatus(false, 1, 0, Optional.empty(), 0, 0, Optional.empty(), "");
+      new MemberStatus(false, 1, 0, Optional.empty(), 0, 0, Optional.empty(), "", Optional.empty());
 
   private final Scheduler scheduler = new Scheduler(1);
   private final Loop loop =

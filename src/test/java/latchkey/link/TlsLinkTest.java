@@ -1,5 +1,6 @@
 package latchkey.link;
 
+import java.util.concurrent.Semaphore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -129,6 +130,23 @@ class TlsLinkTest {
     listener.close();
     var failure = failureOf(call(link(credentials(SERVER), address), "hi", PATIENT_MS));
     assertThat(failure).hasMessageContaining("refused");
+  }
+
+  @Test
+  void aPeerIsDialledAtItsLastAddressWhileLookUpsHang() throws Exception {
+    var answers = new Semaphore(1);
+    AddressBook.NameService names =
+        _ -> {
+          answers.acquireUninterruptibly();
+          return address.getAddress();
+        };
+    var named = InetSocketAddress.createUnresolved("store.invalid", address.getPort());
+    var book = new AddressBook(names, new AddressBook.Memory() {});
+    var link = closeLater(new TlsLink(serverLoop, credentials(SERVER), book, _ -> named));
+    call(link, "first", PATIENT_MS).get();
+
+    assertThat(link.call(STORE.id(), Lane.BULK, bytes("hi"), PATIENT_MS).get()).hasSize(2);
+    answers.release();
   }
 
   @Test

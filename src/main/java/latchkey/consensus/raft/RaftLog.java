@@ -1,5 +1,6 @@
 package latchkey.consensus.raft;
 
+import latchkey.link.AddressBook;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
@@ -86,6 +87,7 @@ public final class RaftLog implements ReplicatedLog, Closeable {
   record Host(
       Loop loop,
       Credentials credentials,
+      AddressBook book,
       Map<String, InetSocketAddress> addresses,
       LinkListener listener,
       Consumer<String> onOverride,
@@ -104,7 +106,7 @@ public final class RaftLog implements ReplicatedLog, Closeable {
         DataDirectory.open(
             options.dataDirectory(), options.cluster(), self, options.compactAfterBytes() / 2);
     raftLoop = new NettyLoop("raft", host.onFailure());
-    link = new TlsLink(raftLoop, host.credentials(), host.addresses());
+    link = new TlsLink(raftLoop, host.credentials(), host.book(), host.addresses()::get);
     peers =
         new Peers(options.members().stream().filter(id -> !id.equals(self)).toList(), this::ask);
     boolean needsData = host.credentials().identity().kind() == Identity.Kind.DIRECTORY;
@@ -149,6 +151,7 @@ public final class RaftLog implements ReplicatedLog, Closeable {
       MemberOptions options,
       Loop loop,
       Credentials credentials,
+      AddressBook book,
       Map<String, InetSocketAddress> addresses,
       LinkListener listener,
       PromiseRecord record,
@@ -157,7 +160,7 @@ public final class RaftLog implements ReplicatedLog, Closeable {
     return new RaftLog(
         options,
         record,
-        new Host(loop, credentials, addresses, listener, onOverride, Halt::because));
+        new Host(loop, credentials, book, addresses, listener, onOverride, Halt::because));
   }
 
   @Override

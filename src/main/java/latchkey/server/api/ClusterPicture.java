@@ -1,5 +1,6 @@
 package latchkey.server.api;
 
+import latchkey.link.Upkeep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param holders the store members that reported on their copies of the audit log
  */
 record ClusterPicture(
-    Layout layout, Settings settings, int level, Survey survey, Map<String, Holding> holders) {
+    Layout layout, Settings settings, int level, Survey survey, Map<String, Holding> holders, long nowMs) {
   private static final String UNREACHABLE = "unreachable";
   private static final String BAD_DISK = "its audit disk is full, failing or slow";
   private static final String NO_COPIES =
@@ -80,7 +81,7 @@ record ClusterPicture(
   private Node member(String id, String role) {
     MemberStatus status = survey.members().get(id);
     if (status == null) {
-      return new Node(id, role, UNREACHABLE, null, null, null, null, null, null, null);
+      return new Node(id, role, UNREACHABLE, null, null, null, null, null, null, null, null);
     }
     Holding holding = holders.get(id);
     boolean silent = holding == null && role.equals("store") && Feature.AUDIT_COPIES.isOnAt(level);
@@ -96,7 +97,8 @@ record ClusterPicture(
         holding == null || !Feature.AUDIT_REPORTS.isOnAt(level)
             ? null
             : new ClusterReply.Copies(holding.owed(), holding.refilling()),
-        null);
+        null,
+ warnings(status.upkeep()));
   }
 
   private Node server(RegionReport.Server server, String region) {
@@ -120,7 +122,12 @@ record ClusterPicture(
         note.map(ServerNote::exports)
             .filter(all -> !all.isEmpty())
             .map(all -> all.stream().map(it -> new Export(it.sink(), it.lagMs())).toList())
-            .orElse(null));
+            .orElse(null),
+        warnings(note.flatMap(ServerNote::upkeep)));
+  }
+
+  private @Nullable List<String> warnings(Optional<Upkeep> upkeep) {
+    return upkeep.map(it -> it.warnings(nowMs)).filter(all -> !all.isEmpty()).orElse(null);
   }
 
   private boolean leads(String member) {

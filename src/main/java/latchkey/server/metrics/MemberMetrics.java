@@ -28,6 +28,7 @@ public final class MemberMetrics {
   private static final List<String> STATES = List.of("leader", "follower", "waiting", UNREACHABLE);
 
   private final Broker broker;
+  private final UpkeepMetrics upkeeps;
   private final Map<String, String> states = new ConcurrentHashMap<>();
   private final Set<String> unwell = ConcurrentHashMap.newKeySet();
   private final Set<String> withoutCopies = ConcurrentHashMap.newKeySet();
@@ -36,7 +37,8 @@ public final class MemberMetrics {
   private volatile boolean canSave = true;
   private long periodsInCut;
 
-  private MemberMetrics(PrometheusRegistry metrics, Broker broker, Supplier<List<String>> members) {
+  private MemberMetrics(PrometheusRegistry metrics, Broker broker, UpkeepMetrics upkeeps, Supplier<List<String>> members) {
+    this.upkeeps = upkeeps;
     this.broker = broker;
     Series.gauges(
         metrics,
@@ -78,9 +80,9 @@ public final class MemberMetrics {
   }
 
   public static void register(
-      PrometheusRegistry metrics, Broker broker, ClusterSearch audit, Loop loop, String region) {
+      PrometheusRegistry metrics, Broker broker, ClusterSearch audit, UpkeepMetrics upkeeps, Loop loop, String region) {
     Supplier<List<String>> members = () -> broker.layout().membersIn(region);
-    var all = new MemberMetrics(metrics, broker, members);
+    var all = new MemberMetrics(metrics, broker, upkeeps, members);
     loop.every(MemberStatus.WINDOW_MS, () -> members.get().forEach(all::ask));
     loop.every(
         MemberStatus.WINDOW_MS, () -> members.get().forEach(it -> all.askForCopies(it, audit)));
@@ -120,6 +122,9 @@ public final class MemberMetrics {
                 unwell.add(member);
               } else {
                 unwell.remove(member);
+              }
+              if (failure == null) {
+                status.upkeep().ifPresent(it -> upkeeps.heard(member, it));
               }
               if (failure == null && timed) {
                 syncs.labelValues(member).observe(Unit.millisToSeconds(status.slowestSyncMs()));

@@ -1,5 +1,6 @@
 package latchkey.consensus.raft;
 
+import latchkey.link.AddressBook;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -47,7 +48,7 @@ final class TestMember implements ReplicatedLog.Listener {
     loop = new NettyLoop(id, failure::complete);
     listener = new LinkListener(credentials, () -> Level.FIRST);
     var host =
-        new RaftLog.Host(loop, credentials, peers, listener, overrides::add, failure::complete);
+        new RaftLog.Host(loop, credentials, new AddressBook(), peers, listener, overrides::add, failure::complete);
     log = new RaftLog(options, record, host);
     address = listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     loop.execute(() -> log.start(this));

@@ -1,5 +1,13 @@
 package latchkey.server.api.http;
 
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import latchkey.link.Pem;
+import latchkey.link.Authority;
+import java.util.List;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import io.netty.util.concurrent.Future;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -39,6 +47,30 @@ class ServerTlsTest {
     engine.setUseClientMode(true);
     engine.setEnabledProtocols(new String[] {protocol});
     engine.setEnabledCipherSuites(new String[] {cipher});
+
+    Future<?> handshake = shakeHands(engine, own);
+
+    assertThat(handshake.isDone()).isTrue();
+    assertThat(handshake.isSuccess()).isEqualTo(agreed);
+  }
+
+  @Test
+  void everyCertificateInTheFileIsServed(@TempDir Path dir) throws Exception {
+    var issuer = Authority.create("issuer");
+    CertifiedKey leaf = issuer.issueForApi("server", List.of("localhost"));
+    Files.writeString(
+        dir.resolve("pem"), Pem.text(leaf.certificate()) + Pem.text(issuer.certificate()));
+    Files.writeString(dir.resolve("key"), Pem.text(leaf.key()));
+    SSLEngine engine = Trust.only(issuer.certificate()).createSSLEngine();
+    engine.setUseClientMode(true);
+
+    shakeHands(engine, CertifiedKey.read(dir.resolve("pem"), dir.resolve("key")));
+
+    assertThat(engine.getSession().getPeerCertificates())
+        .containsExactly(leaf.certificate(), issuer.certificate());
+  }
+
+  private static Future<?> shakeHands(SSLEngine engine, CertifiedKey own) throws Exception {
     var dialling = new SslHandler(engine);
     var client = new EmbeddedChannel(dialling);
     var server = new EmbeddedChannel();
@@ -48,9 +80,7 @@ class ServerTlsTest {
       pass(client, server);
       pass(server, client);
     }
-
-    assertThat(dialling.handshakeFuture().isDone()).isTrue();
-    assertThat(dialling.handshakeFuture().isSuccess()).isEqualTo(agreed);
+    return dialling.handshakeFuture();
   }
 
   private static void pass(EmbeddedChannel from, EmbeddedChannel to) {
