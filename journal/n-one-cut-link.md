@@ -1,6 +1,6 @@
 # One cut link denies a region's devices at another region's servers
 
-**Found by** a model tester of the record, with `denial-one-cut-link-denies-a-connected-region.py`, and in three rounds under load. It is open.
+**Found by** a model tester of the record, with `denial-one-cut-link-denies-a-connected-region.py`, and in three rounds under load.
 
 ## How it showed
 
@@ -13,9 +13,31 @@ Earlier checks had these cases too. The outside checker counted them under `~acr
 
 A server asks a device's home shard directly, or through one of that shard's followers. All of those are in the device's region. The directory has a member in each region, so the same rule finds a way round for it.
 
-## Why it is not fixed
+## Options
 
-No fix was tried. One exists: a member in the third region could pass the request on. But a member passes on requests only to its own group's leader, so this needs a new message, a rule for who may speak for whom
-across groups, and a leader search with two hops inside a command's 1.75 s. There was no time to test that before the release, and the present answer errs toward denial.
+| Option | Outcome |
+|---|---|
+| A member of the third region passes the call on, and names the caller | Rejected on paper. Any store member could then speak for any server, at every shard |
+| The same, with a signature on each call and reply | Rejected on paper. It needs our own replay protection and secrecy, and costs a signature for each call |
+| That member copies bytes, and the two ends run TLS through it | Chosen. The far end needs no new code, and sees the caller's own certificate |
 
-The script is expected to fail, and the README lists the issue.
+`Detours` already chose between a direct way and one through a peer. It now takes a `Bypass`, so both kinds share the rules for silence and for going back.
+
+## The time of the first call
+
+With R for a round trip between regions, a tunnel costs 7 R: two for TCP and TLS to the carrier, one for its connect, and four for the inner handshake and the welcome.
+Waiting for the carrier's own welcome and for its "connected" would have made it 9 R, so the dialler sends the target's name and its first handshake bytes at once.
+The probe, the leader search and the call add 2 R each. After 0.3 s of silence that is 1.35 s at 80 ms, and 2.25 s at 150 ms, where a command has 1.75 s. These are counts, not measurements.
+
+So a way that has carried five answers in 10 s keeps a tunnel ready, which leaves 6 R. The first plan was to do that after any answer. But every server asks every far shard for deposits each 15 s,
+so 300 idle servers would have held 1,800 tunnels.
+
+## What keeps it cheap
+
+- A server that is not `current` looks for no tunnel, so restarts inside a cut pay nothing.
+- One carrier is tried at a time, and each process begins with another.
+- A carrier keeps trying a member that is down, and does not refuse. Otherwise a dead region would bring the third one ten handshakes a second from each server.
+
+A way that takes over 300 ms seems silent at every call, and could have changed carriers for ever. A bypass is now taken only if nothing has been heard since it was probed.
+
+The tests are `OneLinkDownTest` and three in `TlsLinkTest`. The drill's checker no longer excuses a failure across one cut link.

@@ -354,7 +354,8 @@ class Judge:
                     continue
                 return "~server down" if f.do in GONE else f"~server {f.do}"
         if len(where) > 1 and any(
-            f.do == "cut" and f.targets[0] in where or f.do == "link" and set(f.targets) <= where
+            (f.do == "cut" and f.targets[0] in where)
+            or (f.do == "link" and set(f.targets) <= where and len(near) > 1)
             for f in near
         ):
             return "~across a cut"

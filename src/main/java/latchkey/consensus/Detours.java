@@ -18,47 +18,58 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A member's link, which reaches other groups through a peer when it cannot by itself. Call it on
- * the loop.
+ * A link that takes a {@link Bypass} to a process which it cannot reach directly. Call it on the
+ * loop.
  *
- * <p>Only a leader follows its group's source of marks, and Raft keeps a leader that its peers
- * hear. Without this, one machine's lost route would count as its whole group's (P6, P12).
- *
- * <p>A process that has fallen silent is asked to describe itself, directly and through each peer.
- * A peer becomes the way to it if that answer comes and the direct one does not follow. Calls that
- * are out on the way which is given up then fail, so their callers ask again at once.
+ * <p>A process that has fallen silent is asked to describe itself, directly and by the bypass. That
+ * becomes the way to it if its answer comes and the direct one does not follow. Calls that are out
+ * on the way which is given up then fail, so their callers ask again at once.
  */
-final class Detours implements Link {
+public final class Detours implements Link {
   /** Longer than the gap between two rounds, or between two replies to a poll. */
   private static final long SILENCE_MS = 300;
 
   private static final long GRACE_MS = 100;
   private static final long PROBE_TIMEOUT_MS = 1000;
   private static final long PERIOD_MS = 50;
+  private static final long READY_PERIOD_MS = 10_000;
+  private static final int ANSWERS_OF_A_BUSY_WAY = 5;
   private static final long NEVER = Long.MAX_VALUE;
   private static final Logger LOG = LoggerFactory.getLogger(Detours.class);
 
   private final Loop loop;
   private final Link link;
   private final CommittedLevel level;
-  private final List<String> group;
-  private final List<String> peers;
+  private final Bypass bypass;
   private final Map<String, Way> ways = new HashMap<>();
 
-  Detours(Surroundings around, List<String> group) {
+  Detours(Surroundings around, Bypass bypass) {
     loop = around.loop();
     link = around.link();
     level = around.level();
-    this.group = group;
-    peers = group.stream().filter(id -> !id.equals(around.self().id())).toList();
+    this.bypass = bypass;
+  }
+
+  /**
+   * A link through the third region for requests that only read. One that fails early, as by a change
+   * of way, is sent once more.
+   */
+  public static Link forReads(Surroundings around) {
+    Link link = around.withDetoursThroughTheThirdRegion(() -> true).link();
+    return (processId, lane, request, timeoutMs) -> {
+      long endMs = around.loop().monotonicMs() + timeoutMs;
+      return link.call(processId, lane, request, timeoutMs)
+          .exceptionallyCompose(
+              _ -> link.call(processId, lane, request, endMs - around.loop().monotonicMs()));
+    };
   }
 
   @Override
   public CompletableFuture<byte[]> call(
       String processId, Lane lane, byte[] request, long timeoutMs) {
-    return group.contains(processId) || !Feature.DETOURS.isOnAt(level.get())
-        ? link.call(processId, lane, request, timeoutMs)
-        : ways.computeIfAbsent(processId, Way::new).call(lane, request, timeoutMs);
+    return bypass.leadsTo(processId)
+        ? ways.computeIfAbsent(processId, Way::new).call(lane, request, timeoutMs)
+        : link.call(processId, lane, request, timeoutMs);
   }
 
   @Override
@@ -85,9 +96,14 @@ final class Detours implements Link {
 
     long probedAtMs = Long.MIN_VALUE / 2;
 
-    /** How long the last answer through a peer took. A direct way that is slower stays unused. */
+    /** How long the last answer by a bypass took. A direct way that is slower stays unused. */
     long detourMs;
 
+    /** How often a bypass was tried since the last answer. */
+    int looks;
+
+    long countedSinceMs = Long.MIN_VALUE / 2;
+    int answers;
     boolean watching;
 
     Way(String target) {
@@ -105,6 +121,7 @@ final class Detours implements Link {
                 pending.remove(number);
                 if (failure == null) {
                   heard();
+ keepABypassReady();
                   result.complete(reply);
                 } else {
                   result.completeExceptionally(failure);
@@ -115,21 +132,24 @@ final class Detours implements Link {
     }
 
     CompletableFuture<byte[]> send(@Nullable String peer, Lane lane, byte[] call, long timeoutMs) {
-      if (peer == null) {
-        return link.call(target, lane, call, timeoutMs);
+      return peer == null
+          ? link.call(target, lane, call, timeoutMs)
+          : bypass.call(peer, target, lane, call, timeoutMs);
+    }
+
+    /** The requests that are out when a link fails have no time for two handshakes. */
+    void keepABypassReady() {
+      if (loop.monotonicMs() - countedSinceMs >= READY_PERIOD_MS) {
+        countedSinceMs = loop.monotonicMs();
+        answers = 0;
       }
-      var onward = new Call.Onward(target, call, lane, timeoutMs);
-      return link.call(peer, lane, Call.CODEC.encode(onward, level.get()), timeoutMs)
-          .thenApply(
-              reply -> {
-                if (reply.length == 0) {
-                  throw new LinkException(peer + " has no answer from " + target);
-                }
-                return reply;
-              });
+      if (++answers == ANSWERS_OF_A_BUSY_WAY && through == null && bypass.isSlowToOpen()) {
+        bypass.toTry(target, 0).forEach(this::describe);
+      }
     }
 
     void heard() {
+      looks = 0;
       silentSinceMs = pending.isEmpty() ? NEVER : loop.monotonicMs();
     }
 
@@ -167,7 +187,7 @@ final class Detours implements Link {
                 }
               });
       if (isSilent()) {
-        peers.forEach(peer -> describe(peer).thenRun(() -> answeredThrough(peer, askedAtMs)));
+        bypass.toTry(target, looks++).forEach(peer -> describe(peer).thenRun(() -> answeredThrough(peer, askedAtMs)));
       }
     }
 
@@ -181,7 +201,8 @@ final class Detours implements Link {
       loop.schedule(
           peer.equals(through) ? 0 : GRACE_MS,
           () -> {
-            if (isSilent()) {
+            // A long way may seem silent at each call, though it has answered since.
+            if (silentSinceMs <= askedAtMs) {
               take(peer);
             }
           });
@@ -197,7 +218,7 @@ final class Detours implements Link {
           pending.clear();
         }
         LOG.info(
-            "This member now reaches {} {}", target, peer == null ? "directly" : "through " + peer);
+            "This process now reaches {} {}", target, peer == null ? "directly" : "through " + peer);
       }
       heard();
       var why = new LinkException(target + ": the way to it fell silent");

@@ -1,5 +1,6 @@
 package latchkey.consensus;
 
+import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import latchkey.link.Identity;
@@ -39,7 +40,18 @@ public record Surroundings(
 
   /** For a member of this group, whose calls may then take {@link Detours}. */
   public Surroundings withDetoursThrough(List<String> group) {
-    return new Surroundings(self, layouts, settings, loop, new Detours(this, group), random, level);
+    Surroundings far = withDetoursThroughTheThirdRegion(() -> true);
+    return on(loop, new Detours(far, new ThroughAPeer(this, group)));
+  }
+
+  /** Calls to other regions' stores may then take {@link Detours}, while that is worth trying. */
+  public Surroundings withDetoursThroughTheThirdRegion(BooleanSupplier worthTrying) {
+    return on(loop, new Detours(this, new ThroughTheThirdRegion(this, worthTrying)));
+  }
+
+  /** For a part of the same process that has a loop and a link of its own. */
+  public Surroundings on(Loop itsLoop, Link itsLink) {
+    return new Surroundings(self, layouts, settings, itsLoop, itsLink, random, level);
   }
 
   /** For requests that go before a level's commit, to processes that are known to support it. */

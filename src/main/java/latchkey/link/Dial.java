@@ -1,5 +1,6 @@
 package latchkey.link;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.Bootstrap;
@@ -36,9 +37,8 @@ final class Dial {
 
   private final Credentials credentials;
   private final AddressBook book;
-  private final String processId;
+  private final Destination to;
   private final InetSocketAddress address;
-  private final Lane lane;
   private final Consumer<Identity> onReached;
   private final CompletableFuture<Channel> result = new CompletableFuture<>();
 
@@ -55,26 +55,23 @@ final class Dial {
   private Dial(
       Credentials credentials,
       AddressBook book,
-      String processId,
+      Destination to,
       InetSocketAddress address,
-      Lane lane,
       Consumer<Identity> onReached) {
     this.credentials = credentials;
     this.book = book;
-    this.processId = processId;
+    this.to = to;
     this.address = address;
-    this.lane = lane;
     this.onReached = onReached;
   }
 
   static Dial start(
       Credentials credentials,
       AddressBook book,
-      String processId,
+      Destination to,
       InetSocketAddress address,
-      Lane lane,
       Consumer<Identity> onReached) {
-    var dial = new Dial(credentials, book, processId, address, lane, onReached);
+    var dial = new Dial(credentials, book, to, address, onReached);
     dial.result.whenCompleteAsync((_, _) -> dial.keepOnly(0), Transport.BACKGROUND);
     Transport.BACKGROUND.execute(dial::tick);
     return dial;
@@ -164,13 +161,24 @@ final class Dial {
     connecting.addListener(
         connected -> {
           if (connected.isSuccess()) {
-            Transport.dialled(processId, channel);
-            var tls = credentials.dialling(channel, lane);
+            Transport.dialled(to.firstHop(), channel);
+            if (to.carrier() != null) {
+              enterTunnel(channel);
+            }
+            var tls = credentials.dialling(channel, to.lane());
             channel.pipeline().addLast(tls, new Frame.Decoder(), new Welcome(tls));
           } else {
             fail(channel, connected.cause());
           }
         });
+  }
+
+  /** Nothing is waited for, and only what comes out of the tunnel counts as progress. */
+  private void enterTunnel(Channel channel) {
+    String progress = channel.pipeline().context(Progress.class).name();
+    channel.pipeline().addBefore(progress, null, credentials.dialling(channel, Lane.TUNNEL));
+    var target = new Frame(Frame.Type.REQUEST, 0, to.processId().getBytes(UTF_8));
+    channel.writeAndFlush(target.encode(channel.alloc()));
   }
 
   private void fail(Channel channel, Throwable cause) {
@@ -203,7 +211,7 @@ final class Dial {
     protected void channelRead0(ChannelHandlerContext context, Frame frame)
         throws IOException, GeneralSecurityException {
       Identity reached = Credentials.peer(tls.engine());
-      if (!reached.id().equals(processId)) {
+      if (!reached.id().equals(to.processId())) {
         throw new IOException(address + " is " + reached.id());
       }
       if (frame.type() != Frame.Type.WELCOME) {

@@ -1,5 +1,6 @@
 package latchkey.link;
 
+import latchkey.wire.Since;
 /** Traffic that must not wait behind other traffic. Each lane has its own connection to a peer. */
 public enum Lane {
   /** Small requests that somebody waits for. */
@@ -9,5 +10,8 @@ public enum Lane {
   /** Raft and the floor, between the members of one group. */
   CONSENSUS,
   /** Copies of audit records, and searches of them. Store members serve it. */
-  AUDIT
+  AUDIT,
+  /** Another connection's bytes, which a store member carries between two other regions. */
+  @Since(5)
+  TUNNEL
 }

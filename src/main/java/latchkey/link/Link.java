@@ -15,6 +15,15 @@ public interface Link {
   CompletableFuture<byte[]> call(String processId, Lane lane, byte[] request, long timeoutMs);
 
   /**
+   * As {@link #call}, by way of a store member that carries the bytes. The carrier can neither read
+   * nor change them, and the process sees this one as its caller.
+   */
+  default CompletableFuture<byte[]> callThrough(
+      String carrier, String processId, Lane lane, byte[] request, long timeoutMs) {
+    return CompletableFuture.failedFuture(new LinkException("this link has no tunnels"));
+  }
+
+  /**
    * The newest feature level that both this process and that one support, as of the last connection
    * to it. On a link that only joins processes of one release, that is the release's own.
    */

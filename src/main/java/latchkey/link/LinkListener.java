@@ -1,5 +1,8 @@
 package latchkey.link;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNullElse;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -38,6 +41,7 @@ public final class LinkListener implements AutoCloseable {
   private final IntSupplier committedLevel;
   private final Map<Lane, Route> routes = new ConcurrentHashMap<>();
   private final ChannelGroup channels = new DefaultChannelGroup(Transport.BACKGROUND, true);
+  private volatile @Nullable Supplier<Tunnel> tunnels;
 
   /** A process that does not support the {@code committedLevel} is turned away, and told why. */
   public LinkListener(Credentials credentials, IntSupplier committedLevel) {
@@ -60,6 +64,11 @@ public final class LinkListener implements AutoCloseable {
   /** Serves the audit lane. The service decides what each identity may ask for. */
   public void serveAudit(NettyLoop loop, Service service) {
     routes.put(Lane.AUDIT, new Route(loop, service, _ -> true));
+  }
+
+  /** Serves the tunnel lane, from processes of other regions to the members that have addresses. */
+  public void carry(AddressBook book, Function<String, @Nullable InetSocketAddress> members) {
+    tunnels = () -> new Tunnel(book, members);
   }
 
   /** Starts to listen, and returns the address. A lane is refused until it is served. */
@@ -112,6 +121,11 @@ public final class LinkListener implements AutoCloseable {
     }
 
     private void admit(Channel channel, Identity caller, Lane lane) {
+      Supplier<Tunnel> carried = lane == Lane.TUNNEL ? tunnels : null;
+      if (carried != null && !caller.region().equals(credentials.identity().region())) {
+        channel.pipeline().remove(this).addLast(new Frame.Decoder(), carried.get());
+        return;
+      }
       Route route = routes.get(lane);
       if (route == null || !route.admits().test(caller)) {
         refuse(channel, "the " + lane + " lane is not open to " + caller.id());

@@ -13,13 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The link over mutual TLS, with one connection for each peer and lane, dialled on first use. */
 public final class TlsLink implements Link, AutoCloseable {
-  private record Route(String processId, Lane lane) {}
-
   private final NettyLoop loop;
   private final Credentials credentials;
   private final AddressBook book;
   private final Function<String, @Nullable InetSocketAddress> addresses;
-  private final Map<Route, Peer> peers = new ConcurrentHashMap<>();
+  private final Map<Destination, Peer> peers = new ConcurrentHashMap<>();
   private final Map<String, Integer> levels = new ConcurrentHashMap<>();
 
   /** For addresses that never change. */
@@ -43,30 +41,34 @@ public final class TlsLink implements Link, AutoCloseable {
   @Override
   public CompletableFuture<byte[]> call(
       String processId, Lane lane, byte[] request, long timeoutMs) {
-    var route = new Route(processId, lane);
-    if (!peers.containsKey(route) && addresses.apply(processId) == null) {
+    return call(new Destination(processId, lane, null), request, timeoutMs);
+  }
+
+  private CompletableFuture<byte[]> call(Destination to, byte[] request, long timeoutMs) {
+    if (!peers.containsKey(to) && addresses.apply(to.firstHop()) == null) {
       var reply = new CompletableFuture<byte[]>();
-      var failure = new LinkException("no address is configured for " + processId);
+      var failure = new LinkException("no address is configured for " + to.firstHop());
       loop.execute(() -> reply.completeExceptionally(failure));
       return reply;
     }
     return peers
-        .computeIfAbsent(
-            route,
-            _ ->
-                new Peer(
-                    processId + " (" + lane + ")",
-                    loop,
-                    lane,
-                    () ->
-                        Dial.start(
-                            credentials,
- book,
-                            processId,
-                            requireNonNull(addresses.apply(processId)),
-                            lane,
-                            peer -> levels.put(processId, peer.level()))))
+        .computeIfAbsent(to, _ -> new Peer(to.toString(), loop, to.lane(), () -> dial(to)))
         .call(request, timeoutMs);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> callThrough(
+      String carrier, String processId, Lane lane, byte[] request, long timeoutMs) {
+    return call(new Destination(processId, lane, carrier), request, timeoutMs);
+  }
+
+  private Dial dial(Destination to) {
+    return Dial.start(
+        credentials,
+        book,
+        to,
+        requireNonNull(addresses.apply(to.firstHop())),
+        peer -> levels.put(to.processId(), peer.level()));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package latchkey.node;
 
+import latchkey.consensus.Detours;
+import latchkey.link.Link;
 import java.util.function.LongSupplier;
 import latchkey.audit.Channel;
 import latchkey.audit.Copies;
@@ -19,6 +21,13 @@ final class AuditLane {
     NettyLoop loop = node.own(new NettyLoop(name));
     TlsLink link = node.own(new TlsLink(loop, node.credentials, node.book, node::addressOf));
     return new Channel(loop, link, node.around.level()::get);
+  }
+
+  /** The same for reading from every region. */
+  static Channel openForSearches(Node node, String name) {
+    Channel direct = open(node, name);
+    Link link = Detours.forReads(node.around.on(direct.loop(), direct.link()));
+    return new Channel(direct.loop(), link, direct.level());
   }
 
   /** Not started yet. */

@@ -147,6 +147,7 @@ public final class MemberNode {
     audit.followTime(log::nowMs);
     if (node.config.identity().kind() == Identity.Kind.STORE) {
       audit.holdCopies(listener, () -> node.id().equals(log.leader()));
+      listener.carry(node.book, node::addressOf);
     }
     listener.bind(node.resolve(listen));
     listener.serve(node.loop, logic.apply(log, audit));

@@ -101,7 +101,7 @@ final class ServerAudit implements Trail, Retention {
                 () -> copies.health().room(),
                 syslog));
     writer.stampWith(this::nowMs);
-    search = new ClusterSearch(node.around.layouts(), AuditLane.open(node, "audit-search"));
+    search = new ClusterSearch(node.around.layouts(), AuditLane.openForSearches(node, "audit-search"));
     AuditMetrics.register(metrics, writer, copies::health, lane.loop());
     exporters =
         node.own(

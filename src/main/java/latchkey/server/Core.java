@@ -72,9 +72,9 @@ final class Core {
   final Pressure pressure;
 
   Core(
-      Surroundings around, Keyring keyring, Audit audit, Mirror mirror, BooleanSupplier portsOpen) {
+      Surroundings direct, Keyring keyring, Audit audit, Mirror mirror, BooleanSupplier portsOpen) {
     owner = this;
-    this.around = around;
+    around = direct.withDetoursThroughTheThirdRegion(this::reachesAnotherRegion);
     this.loop = around.loop();
     this.settings = around.settings();
     this.keyring = keyring;
@@ -112,6 +112,11 @@ final class Core {
     shards = other.shards;
     depositors = other.depositors;
     witness = other.witness;
+  }
+
+  /** So the servers of a region that is cut off spend nothing on looking for a way round. */
+  private boolean reachesAnotherRegion() {
+    return lease.standing() == Standing.CURRENT;
   }
 
   View view() {

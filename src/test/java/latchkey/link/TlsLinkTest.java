@@ -37,6 +37,7 @@ class TlsLinkTest {
   private static final Identity STORE = new Identity("west-store-0-0", Identity.Kind.STORE, "west");
   private static final Identity SERVER =
       new Identity("west-server-0", Identity.Kind.SERVER, "west");
+  private static final Identity CARRIER = new Identity("east-store-0-0", Identity.Kind.STORE, "east");
   private static final long PATIENT_MS = 30_000;
 
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
@@ -94,6 +95,48 @@ class TlsLinkTest {
     for (int i = 0; i < requests.size(); i++) {
       assertThat(replies.get(i).get()).isEqualTo(requests.get(i));
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LIVE", "BULK"})
+  void aCallThroughACarrierArrivesInItsCallersName(Lane lane) throws Exception {
+    service = (caller, request) -> completedFuture(bytes(caller.id() + text(request)));
+    String large = "x".repeat(8 << 20);
+
+    var reply =
+        viaCarrier(address)
+            .callThrough(CARRIER.id(), STORE.id(), lane, bytes(large), PATIENT_MS);
+
+    assertThat(text(reply.get()).equals(SERVER.id() + large)).isTrue();
+  }
+
+  @Test
+  void aCarrierCannotPassOneMemberOffAsAnother() throws IOException {
+    var reply =
+        viaCarrier(address)
+            .callThrough(CARRIER.id(), "other", Lane.LIVE, bytes("hi"), PATIENT_MS);
+    assertThat(failureOf(reply)).hasMessageContaining("is west-store-0-0");
+  }
+
+  @Test
+  void aTunnelGivesNoRightsAndLeadsOnlyToMembers() throws IOException {
+    var raft =
+        viaCarrier(address)
+            .callThrough(CARRIER.id(), STORE.id(), Lane.CONSENSUS, bytes("hi"), PATIENT_MS);
+    var elsewhere =
+        viaCarrier(null)
+            .callThrough(CARRIER.id(), "no-member", Lane.LIVE, bytes("hi"), PATIENT_MS);
+
+    assertThat(failureOf(raft)).hasMessageContaining("not open to " + SERVER.id());
+    assertThat(failureOf(elsewhere)).hasMessageNotContaining("timed out");
+  }
+
+  /** A link that knows only the carrier, which finds every member at this address. */
+  private TlsLink viaCarrier(InetSocketAddress member) throws IOException {
+    var carrier = closeLater(new LinkListener(credentials(CARRIER), () -> committedLevel));
+    carrier.carry(new AddressBook(), _ -> member);
+    var door = carrier.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    return closeLater(new TlsLink(serverLoop, credentials(SERVER), Map.of(CARRIER.id(), door)));
   }
 
   @Test

@@ -61,6 +61,14 @@ record Damage(Run run, List<FaultSpan> faults) {
         || faults.stream().noneMatch(fault -> cuts(fault, one, other) || cuts(fault, other, one));
   }
 
+  /** Directly, or through a member of the third region's store, which takes a current region. */
+  boolean reaches(int one, int other) {
+    return linked(one, other)
+        || IntStream.range(0, run.regions().size())
+            .anyMatch(
+                third -> linked(one, third) && linked(third, other) && !mayLackMajority(one));
+  }
+
   private static boolean cuts(FaultSpan fault, int from, int to) {
     return isCut(fault)
         && fault.region() == from

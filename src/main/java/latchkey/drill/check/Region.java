@@ -78,7 +78,7 @@ final class Region {
             .mapToObj(
                 other ->
                     faults
-                        .possibly(damage -> !damage.linked(region, other))
+                        .possibly(damage -> !damage.reaches(region, other))
                         .map(span -> span.extendedBy(Times.TO_HEAL)))
             .toList();
 

@@ -1,5 +1,6 @@
 package latchkey.simulation.machine;
 
+import latchkey.link.Identity;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -13,6 +14,36 @@ public record SimulatedLink(Network network, SimulatedProcess caller) implements
   @Override
   public CompletableFuture<byte[]> call(
       String processId, Lane lane, byte[] request, long timeoutMs) {
+    return callAs(caller.machine().identity(), processId, lane, request, timeoutMs);
+  }
+
+  /** A carrier that gets no answer gives none. */
+  @Override
+  public CompletableFuture<byte[]> callThrough(
+      String carrier, String processId, Lane lane, byte[] request, long timeoutMs) {
+    return send(
+        carrier,
+        lane,
+        request,
+        via ->
+            new SimulatedLink(network, via)
+                .callAs(caller.machine().identity(), processId, lane, request, timeoutMs)
+                .exceptionallyCompose(_ -> new CompletableFuture<>()),
+        timeoutMs);
+  }
+
+  private CompletableFuture<byte[]> callAs(
+      Identity origin, String processId, Lane lane, byte[] request, long timeoutMs) {
+    return send(
+        processId, lane, request, callee -> callee.service().handle(origin, request), timeoutMs);
+  }
+
+  private CompletableFuture<byte[]> send(
+      String processId,
+      Lane lane,
+      byte[] request,
+      Function<SimulatedProcess, CompletableFuture<byte[]>> work,
+      long timeoutMs) {
     network.scheduler().note(Arrays.hashCode(request));
     return call(
         network.machine(processId).process(),
@@ -20,7 +51,7 @@ public record SimulatedLink(Network network, SimulatedProcess caller) implements
         callee ->
             lane == Lane.BULK && caller.machine().losesBulkTo(callee.machine())
                 ? new CompletableFuture<>()
-                : callee.service().handle(caller.machine().identity(), request),
+                : work.apply(callee),
         timeoutMs);
   }
 

@@ -1,0 +1,70 @@
+package latchkey.consensus;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import latchkey.link.Lane;
+import latchkey.model.Layout;
+import latchkey.wire.Feature;
+
+/**
+ * A process reaches another region's store through a member of the third region's witness, so one
+ * link that is down denies nothing (P11). The directory needs no such way: it has a member in each
+ * region.
+ */
+final class ThroughTheThirdRegion implements Bypass {
+  private final Surroundings around;
+  private final BooleanSupplier worthTrying;
+  private final Map<String, List<String>> carriers = new HashMap<>();
+
+  ThroughTheThirdRegion(Surroundings around, BooleanSupplier worthTrying) {
+    this.around = around;
+    this.worthTrying = worthTrying;
+  }
+
+  @Override
+  public boolean leadsTo(String target) {
+    return Feature.THROUGH_THE_THIRD_REGION.isOnAt(around.level().get())
+        && !carriersTo(target).isEmpty();
+  }
+
+  /** One at a time, since each costs two handshakes. Processes begin with different ones. */
+  @Override
+  public List<String> toTry(String target, int looks) {
+    List<String> all = carriersTo(target);
+    return worthTrying.getAsBoolean()
+        ? List.of(all.get(Math.floorMod(around.self().id().hashCode() + (long) looks, all.size())))
+        : List.of();
+  }
+
+  @Override
+  public boolean isSlowToOpen() {
+    return true;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> call(
+      String carrier, String target, Lane lane, byte[] call, long timeoutMs) {
+    return around.link().callThrough(carrier, target, lane, call, timeoutMs);
+  }
+
+  private List<String> carriersTo(String target) {
+    return carriers.computeIfAbsent(target, this::findCarriers);
+  }
+
+  private List<String> findCarriers(String target) {
+    Layout layout = around.layout();
+    int here = layout.indexOf(around.self().region());
+    return Layout.POSSIBLE_SHARDS.stream()
+        .filter(home -> home.region() != here && layout.members(home).contains(target))
+        .flatMap(
+            home ->
+                layout.shards().stream()
+                    .filter(it -> it.region() != here && it.region() != home.region()))
+        .filter(Layout.Shard::isWitness)
+        .flatMap(witness -> layout.members(witness).stream())
+        .toList();
+  }
+}

@@ -1,0 +1,77 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.REVOKED;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.MONITOR;
+import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Region.CENTRAL;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+
+/** P11: with one link down, two regions serve each other's devices through the third. */
+class OneLinkDownTest {
+  @InWorlds
+  void noRequestFailsAsTheLinkGoesDownAndComesBack(long seed) {
+    var world = World.threeRegions(seed);
+    Shell shell = world.region(EAST).logIn(MONITOR, ROUTER);
+
+    world.network().cut(WEST.number(), EAST.number());
+    assertEastServes(world, shell);
+    world.heal();
+    assertEastServes(world, shell);
+    world.cutOff(CENTRAL);
+    assertEastServes(world, shell);
+  }
+
+  @InWorlds
+  void norWhenItsCarrierDies(long seed) {
+    var world = World.threeRegions(seed);
+    world.network().cut(EAST.number(), WEST.number());
+    Shell shell = world.region(EAST).logIn(MONITOR, ROUTER);
+
+    for (Member carrier : world.witness(CENTRAL)) {
+      carrier.kill();
+      assertEastServes(world, shell);
+      carrier.start();
+      world.runFor(ofSeconds(8));
+    }
+  }
+
+  @InWorlds
+  void aShellThatWasOpenedThatWayIsRevokedThatWay(long seed) {
+    var world = World.threeRegions(seed);
+    world.network().cut(WEST.number(), EAST.number());
+    world.network().cut(EAST.number(), WEST.number());
+    world.runFor(ofSeconds(12));
+    Shell shell = world.region(EAST).logIn(BACKUP, ROUTER);
+    assertThat(shell.run("show version")).isEqualTo(PERMITTED);
+
+    assertThat(world.region(WEST).revoke(BACKUP)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    assertThat(shell.run("show version")).isEqualTo(REVOKED);
+  }
+
+  private static void assertEastServes(World world, Shell shell) {
+    Client east = world.region(EAST);
+    var signedIn = east.signIn(MONITOR);
+    var attempts = new ArrayList<Attempt<?>>();
+    for (int i = 0; i < 32; i++) {
+      attempts.add(shell.runAt(east.server(), "show version"));
+      attempts.add(world.history().mint(east.server(), signedIn, ROUTER).attempt());
+      world.scheduler().runFor(250);
+    }
+    assertThat(attempts).filteredOn(it -> !it.await().isYes()).isEmpty();
+  }
+}
