@@ -52,7 +52,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Rounds {
   private static final String CUT =
-      "it hears from no majority of the directory, so its region is cut off";
+      "it hears from no majority of the directory in time, so its region is cut off";
   private static final String BEHIND =
       "it has not caught up with the directory in 10 s, and gives no leases. Its link is slow, or its marks have diverged";
 
@@ -65,6 +65,12 @@ final class Rounds {
 
   /** One miss may be this process's own pause, or a connection that was cold. */
   private static final int MISSES_FOR_A_CUT = 3;
+
+  /**
+   * A server waits 1 s for a member to say that it leads. Behind a link that is about as slow, it
+   * can save nothing, so the region counts as cut although marks still arrive.
+   */
+  private static final long SLOWEST_USABLE_MS = 900;
 
   private static final int MISSES_FOR_A_LONG_LEASE = 10;
 
@@ -433,7 +439,7 @@ final class Rounds {
         checked.add(member);
       }
       if (hasMajority()) {
-        misses = 0;
+        misses = loop.monotonicMs() - sentAtMs <= SLOWEST_USABLE_MS ? 0 : misses;
         long ofTwo =
             answered.values().stream()
                 .map(Applied::index)
