@@ -93,8 +93,8 @@ class ConnectionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1800, 2800", "2500, 2800", "2900, 2950", "4000, 4800", "6000, 7800"})
-  void oneThatWasHeldThroughAPauseGetsAnotherTryWithinTheSamePatience(long pauseMs, long dueMs) {
+  @CsvSource({"1800, 2800", "2400, 2800", "2500, 2900", "2900, 3300", "4000, 4800", "6000, 7800"})
+  void oneThatWasHeldThroughAPauseGetsAnotherTry(long pauseMs, long dueMs) {
     var never = new CompletableFuture<AuthorizationReply>();
     device.decision = () -> never;
     wire.feed(opening(SHOW, 1, true));
@@ -102,6 +102,22 @@ class ConnectionTest {
     wire.pause(pauseMs);
 
     assertDeniedAfter(dueMs - pauseMs, never);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2600", "2799", "2801", "2999", "4799", "4999"})
+  void oneThatArrivedDuringAPauseGetsItsDecisionWhateverItsAge(long waitedMs) throws Exception {
+    var decision = new CompletableFuture<AuthorizationReply>();
+    device.decision = () -> decision;
+    wire.pause(6000);
+    wire.pass(700);
+    wire.waitedMs = waitedMs;
+
+    wire.feed(opening(SHOW, 1, true));
+    wire.pass(399);
+    decision.complete(PERMIT);
+
+    assertThat(wire.reply()).isEqualTo(PERMIT);
   }
 
   private void assertDeniedAfter(long ms, CompletableFuture<AuthorizationReply> decision) {
