@@ -1,5 +1,7 @@
 package latchkey.feed;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashSet;
@@ -30,9 +32,7 @@ public final class Download {
       Want want = mirror.want();
       String source = sourceFor(want);
       pages = source.equals(pages.source) ? pages : new ReadAhead(fetch, source);
-      pages
-          .page(want, target)
-          .thenCompose(page -> this == running ? accept.apply(page) : completedFuture(null))
+      pagesFrom(want, new ArrayDeque<>())
           .whenComplete(
               (_, failure) -> {
                 if (this != running) {
@@ -49,6 +49,44 @@ public final class Download {
               });
     }
 
+    /** Goes on while earlier pages are being committed, so that they share a slow disk's syncs. */
+    private CompletableFuture<?> pagesFrom(Want want, Queue<CompletableFuture<?>> underWay) {
+      return pages
+          .page(want, target)
+          .thenCompose(page -> this == running ? take(page, want, underWay) : completedFuture(null));
+    }
+
+    private CompletableFuture<?> take(Page page, Want want, Queue<CompletableFuture<?>> underWay) {
+      CompletableFuture<?> accepted = accept.apply(page);
+      Want following = wantAfter(page, want);
+      if (accepted.isDone() || following == null) {
+        return accepted;
+      }
+      underWay.add(accepted);
+      CompletableFuture<?> room =
+          underWay.size() < MOST_UNCOMMITTED_PAGES ? completedFuture(null) : underWay.remove();
+      return room.thenCompose(
+          _ -> (isStillWanted(following) ? pagesFrom(following, underWay) : accepted).thenRun(() -> {}));
+    }
+
+    /** Null if only the mirror can say. */
+    private @Nullable Want wantAfter(Page page, Want want) {
+      return switch (page) {
+        case Page.Deltas some when some.reach() > want.after() && !mirror.isContradictedBy(some) ->
+            new Want(some.reach(), 0, 0);
+        case Page.Part part when part.number() + 1 < part.count() ->
+            new Want(want.after(), part.index(), part.number() + 1);
+        default -> null;
+      };
+    }
+
+    private boolean isStillWanted(Want want) {
+      return this == running
+          && mirror.index() <= want.after()
+          && want.after() < target
+          && sourceFor(want).equals(pages.source);
+    }
+
     /** An image comes from one source, so a change of source starts it again. */
     private String sourceFor(Want want) {
       if (near == null) {
@@ -58,6 +96,9 @@ public final class Download {
       return begunNear || (nearIndex > want.after() && nearIndex >= want.image()) ? near : offerer;
     }
   }
+
+  /** Logins share the log, and must not wait behind a much larger entry. */
+  private static final int MOST_UNCOMMITTED_PAGES = 6;
 
   private final Mirror mirror;
   private final Fetch fetch;

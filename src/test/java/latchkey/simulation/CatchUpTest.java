@@ -35,7 +35,6 @@ class CatchUpTest {
   }
 
   @Test
-  @KnownIssue
   void norDoesOneOnSlowDisks() {
     assertCatchUpDeniesNothing(400);
   }
