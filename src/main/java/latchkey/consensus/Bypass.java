@@ -12,7 +12,9 @@ interface Bypass {
   /** The processes through which to look for a silent one now, after so many looks in vain. */
   List<String> toTry(String target, int looks);
 
-  /** Whether a first call takes so long that a way should be kept ready beside a busy direct one. */
+  /**
+   * Whether a first call takes so long that a way should be kept ready beside a busy direct one.
+   */
   boolean isSlowToOpen();
 
   CompletableFuture<byte[]> call(

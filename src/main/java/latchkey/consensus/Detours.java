@@ -1,18 +1,17 @@
 package latchkey.consensus;
 
-import latchkey.link.Upkeep;
-import java.util.Optional;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import latchkey.link.Lane;
 import latchkey.link.Link;
 import latchkey.link.LinkException;
+import latchkey.link.Upkeep;
 import latchkey.runtime.Loop;
-import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,8 +50,8 @@ public final class Detours implements Link {
   }
 
   /**
-   * A link through the third region for requests that only read. One that fails early, as by a change
-   * of way, is sent once more.
+   * A link through the third region for requests that only read. One that fails early, as by a
+   * change of way, is sent once more.
    */
   public static Link forReads(Surroundings around) {
     Link link = around.withDetoursThroughTheThirdRegion(() -> true).link();
@@ -121,7 +120,7 @@ public final class Detours implements Link {
                 pending.remove(number);
                 if (failure == null) {
                   heard();
- keepABypassReady();
+                  keepABypassReady();
                   result.complete(reply);
                 } else {
                   result.completeExceptionally(failure);
@@ -187,7 +186,9 @@ public final class Detours implements Link {
                 }
               });
       if (isSilent()) {
-        bypass.toTry(target, looks++).forEach(peer -> describe(peer).thenRun(() -> answeredThrough(peer, askedAtMs)));
+        bypass
+            .toTry(target, looks++)
+            .forEach(peer -> describe(peer).thenRun(() -> answeredThrough(peer, askedAtMs)));
       }
     }
 
@@ -218,7 +219,9 @@ public final class Detours implements Link {
           pending.clear();
         }
         LOG.info(
-            "This process now reaches {} {}", target, peer == null ? "directly" : "through " + peer);
+            "This process now reaches {} {}",
+            target,
+            peer == null ? "directly" : "through " + peer);
       }
       heard();
       var why = new LinkException(target + ": the way to it fell silent");

@@ -118,7 +118,7 @@ public final class GroupService<Q> implements Service {
         replica.slowestSyncMs(),
         Optional.ofNullable(replica.ailment()),
         Release.NAME,
- around.link().upkeep());
+        around.link().upkeep());
   }
 
   private Q allowed(Identity caller, Call.Ask ask, int level) {

@@ -1,7 +1,7 @@
 package latchkey.consensus;
 
-import latchkey.link.Upkeep;
 import java.util.Optional;
+import latchkey.link.Upkeep;
 import latchkey.wire.Since;
 
 /**

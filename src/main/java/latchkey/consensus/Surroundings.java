@@ -1,7 +1,7 @@
 package latchkey.consensus;
 
-import java.util.function.BooleanSupplier;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import latchkey.link.Identity;
 import latchkey.link.Link;

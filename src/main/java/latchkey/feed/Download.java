@@ -1,10 +1,10 @@
 package latchkey.feed;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -53,7 +53,8 @@ public final class Download {
     private CompletableFuture<?> pagesFrom(Want want, Queue<CompletableFuture<?>> underWay) {
       return pages
           .page(want, target)
-          .thenCompose(page -> this == running ? take(page, want, underWay) : completedFuture(null));
+          .thenCompose(
+              page -> this == running ? take(page, want, underWay) : completedFuture(null));
     }
 
     private CompletableFuture<?> take(Page page, Want want, Queue<CompletableFuture<?>> underWay) {
@@ -66,7 +67,9 @@ public final class Download {
       CompletableFuture<?> room =
           underWay.size() < MOST_UNCOMMITTED_PAGES ? completedFuture(null) : underWay.remove();
       return room.thenCompose(
-          _ -> (isStillWanted(following) ? pagesFrom(following, underWay) : accepted).thenRun(() -> {}));
+          _ ->
+              (isStillWanted(following) ? pagesFrom(following, underWay) : accepted)
+                  .thenRun(() -> {}));
     }
 
     /** Null if only the mirror can say. */

@@ -1,10 +1,10 @@
 package latchkey.link;
 
-import java.util.List;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.util.List;
 
 /**
  * A certificate with its private key.

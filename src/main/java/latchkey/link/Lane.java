@@ -1,6 +1,7 @@
 package latchkey.link;
 
 import latchkey.wire.Since;
+
 /** Traffic that must not wait behind other traffic. Each lane has its own connection to a peer. */
 public enum Lane {
   /** Small requests that somebody waits for. */

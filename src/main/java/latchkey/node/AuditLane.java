@@ -1,11 +1,11 @@
 package latchkey.node;
 
-import latchkey.consensus.Detours;
-import latchkey.link.Link;
 import java.util.function.LongSupplier;
 import latchkey.audit.Channel;
 import latchkey.audit.Copies;
 import latchkey.audit.Holder;
+import latchkey.consensus.Detours;
+import latchkey.link.Link;
 import latchkey.link.NettyLoop;
 import latchkey.link.TlsLink;
 import latchkey.linux.Boot;

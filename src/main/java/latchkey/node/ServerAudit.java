@@ -29,7 +29,6 @@ import latchkey.audit.disk.Retention;
 import latchkey.audit.disk.Shelf;
 import latchkey.audit.disk.Space;
 import latchkey.audit.disk.Zstandard;
-import latchkey.config.Endpoint;
 import latchkey.config.ServerOptions;
 import latchkey.consensus.GroupTime;
 import latchkey.export.Exporters;
@@ -101,7 +100,8 @@ final class ServerAudit implements Trail, Retention {
                 () -> copies.health().room(),
                 syslog));
     writer.stampWith(this::nowMs);
-    search = new ClusterSearch(node.around.layouts(), AuditLane.openForSearches(node, "audit-search"));
+    search =
+        new ClusterSearch(node.around.layouts(), AuditLane.openForSearches(node, "audit-search"));
     AuditMetrics.register(metrics, writer, copies::health, lane.loop());
     exporters =
         node.own(

@@ -1,10 +1,5 @@
 package latchkey.node;
 
-import latchkey.server.metrics.UpkeepMetrics;
-import java.util.function.Supplier;
-import latchkey.link.Upkeep;
-import latchkey.link.Expiry;
-import latchkey.link.CertifiedKey;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -16,13 +11,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
-import latchkey.config.Endpoint;
+import java.util.function.Supplier;
 import latchkey.config.ProcessConfig;
 import latchkey.config.ServerConfig;
 import latchkey.config.ServerOptions;
 import latchkey.directory.DirectoryClient;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
+import latchkey.link.CertifiedKey;
+import latchkey.link.Expiry;
+import latchkey.link.Upkeep;
 import latchkey.linux.CrowdShare;
 import latchkey.linux.Priority;
 import latchkey.linux.Sodium;
@@ -40,6 +38,7 @@ import latchkey.server.metrics.BrokerMetrics;
 import latchkey.server.metrics.CountingAudit;
 import latchkey.server.metrics.MemberMetrics;
 import latchkey.server.metrics.RequestMetrics;
+import latchkey.server.metrics.UpkeepMetrics;
 import latchkey.server.snapshot.Folder;
 import latchkey.server.snapshot.Seal;
 import latchkey.server.snapshot.Snapshots;
@@ -120,7 +119,7 @@ public final class ServerNode {
     node.own(
         ApiServer.start(
             node.resolve(config.api()),
- apiKey,
+            apiKey,
             broker,
             log.search,
             node.config.cluster(),
@@ -134,7 +133,8 @@ public final class ServerNode {
     if (CROWDED) {
       Priority.lowerCompilersAndHandshakes();
     }
-    node.own(Disconnector.start(broker, node.id(), region, node.resolve(config.radius()).getAddress()));
+    node.own(
+        Disconnector.start(broker, node.id(), region, node.resolve(config.radius()).getAddress()));
     node.runUntilStopped(
         "API " + config.api() + ", TACACS+ " + config.tacacs() + ", RADIUS " + config.radius());
   }

@@ -1,8 +1,8 @@
 package latchkey.store;
 
+import java.util.List;
 import java.util.Optional;
 import latchkey.link.Upkeep;
-import java.util.List;
 import latchkey.wire.Since;
 
 /**
@@ -13,7 +13,11 @@ import latchkey.wire.Since;
  * @param keyIds see {@link latchkey.model.Keyring#ids}
  */
 public record ServerNote(
-    String release, boolean auditDiskIsBad, List<Export> exports, @Since(4) long[] keyIds, @Since(5) Optional<Upkeep> upkeep) {
+    String release,
+    boolean auditDiskIsBad,
+    List<Export> exports,
+    @Since(4) long[] keyIds,
+    @Since(5) Optional<Upkeep> upkeep) {
   public ServerNote(String release, boolean auditDiskIsBad, List<Export> exports) {
     this(release, auditDiskIsBad, exports, new long[0], Optional.empty());
   }

@@ -91,7 +91,9 @@ public final class Deadlines {
     return Long.MAX_VALUE;
   }
 
-  /** A pause may fall between the caller's clock and this count, so the next call dates it again. */
+  /**
+   * A pause may fall between the caller's clock and this count, so the next call dates it again.
+   */
   private void note(int pausesNow, long nowMs) {
     boolean woke = pausesNow != pausesSeen;
     wokeAtMs = woke || justWoke ? nowMs : wokeAtMs;

@@ -1,7 +1,5 @@
 package latchkey.cli;
 
-import latchkey.link.Expiry;
-import latchkey.link.Upkeep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -11,6 +9,8 @@ import latchkey.api.ClusterReply.Copies;
 import latchkey.api.ClusterReply.Node;
 import latchkey.api.ClusterReply.Region;
 import latchkey.api.LevelReply;
+import latchkey.link.Expiry;
+import latchkey.link.Upkeep;
 import org.junit.jupiter.api.Test;
 
 class StatusCommandTest {
@@ -39,7 +39,8 @@ class StatusCommandTest {
   void aWellClusterShowsReleasesDisksCopiesAndExportsAndHoldsUpNoRestart() {
     var export = new ClusterReply.Export("kafka", 400_000);
     var server =
-        new Node("s", "server", "current", 7L, null, null, "0.3.0", null, null, List.of(export), null);
+        new Node(
+            "s", "server", "current", 7L, null, null, "0.3.0", null, null, List.of(export), null);
     ClusterReply cluster = cluster(true, member(null, new Copies(0, false)), server);
 
     assertThat(StatusCommand.describe(cluster))
@@ -67,7 +68,8 @@ class StatusCommandTest {
 
   @Test
   void aDirectoryWhoseMembersAnswerButCommitNothingIsNamed() {
-    var member = new Node("d", "directory", "follower", 7L, null, null, null, null, null, null, null);
+    var member =
+        new Node("d", "directory", "follower", 7L, null, null, null, null, null, null, null);
     ClusterReply cluster = cluster(false, member, member, member);
 
     assertThat(StatusCommand.describe(cluster)).contains("no revocation or other change can be");
@@ -84,7 +86,9 @@ class StatusCommandTest {
             .and(new Expiry("API", 20 * dayMs))
             .warnings(0);
     ClusterReply cluster =
-        cluster(true, new Node("s", "server", "current", 7L, null, null, null, null, null, null, warnings));
+        cluster(
+            true,
+            new Node("s", "server", "current", 7L, null, null, null, null, null, null, warnings));
 
     assertThat(StatusCommand.describe(cluster))
         .contains(
@@ -94,7 +98,8 @@ class StatusCommandTest {
   }
 
   private static Node member(String trouble, Copies copies) {
-    return new Node("store-1", "store", "follower", 7L, null, trouble, "0.3.0", 4L, copies, null, null);
+    return new Node(
+        "store-1", "store", "follower", 7L, null, trouble, "0.3.0", 4L, copies, null, null);
   }
 
   private static ClusterReply cluster(boolean canSave, Node... nodes) {

@@ -1,6 +1,5 @@
 package latchkey.link;
 
-import java.util.concurrent.Semaphore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -20,6 +19,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import latchkey.wire.Level;
@@ -37,7 +37,8 @@ class TlsLinkTest {
   private static final Identity STORE = new Identity("west-store-0-0", Identity.Kind.STORE, "west");
   private static final Identity SERVER =
       new Identity("west-server-0", Identity.Kind.SERVER, "west");
-  private static final Identity CARRIER = new Identity("east-store-0-0", Identity.Kind.STORE, "east");
+  private static final Identity CARRIER =
+      new Identity("east-store-0-0", Identity.Kind.STORE, "east");
   private static final long PATIENT_MS = 30_000;
 
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
@@ -104,8 +105,7 @@ class TlsLinkTest {
     String large = "x".repeat(8 << 20);
 
     var reply =
-        viaCarrier(address)
-            .callThrough(CARRIER.id(), STORE.id(), lane, bytes(large), PATIENT_MS);
+        viaCarrier(address).callThrough(CARRIER.id(), STORE.id(), lane, bytes(large), PATIENT_MS);
 
     assertThat(text(reply.get()).equals(SERVER.id() + large)).isTrue();
   }
@@ -113,8 +113,7 @@ class TlsLinkTest {
   @Test
   void aCarrierCannotPassOneMemberOffAsAnother() throws IOException {
     var reply =
-        viaCarrier(address)
-            .callThrough(CARRIER.id(), "other", Lane.LIVE, bytes("hi"), PATIENT_MS);
+        viaCarrier(address).callThrough(CARRIER.id(), "other", Lane.LIVE, bytes("hi"), PATIENT_MS);
     assertThat(failureOf(reply)).hasMessageContaining("is west-store-0-0");
   }
 
@@ -124,8 +123,7 @@ class TlsLinkTest {
         viaCarrier(address)
             .callThrough(CARRIER.id(), STORE.id(), Lane.CONSENSUS, bytes("hi"), PATIENT_MS);
     var elsewhere =
-        viaCarrier(null)
-            .callThrough(CARRIER.id(), "no-member", Lane.LIVE, bytes("hi"), PATIENT_MS);
+        viaCarrier(null).callThrough(CARRIER.id(), "no-member", Lane.LIVE, bytes("hi"), PATIENT_MS);
 
     assertThat(failureOf(raft)).hasMessageContaining("not open to " + SERVER.id());
     assertThat(failureOf(elsewhere)).hasMessageNotContaining("timed out");

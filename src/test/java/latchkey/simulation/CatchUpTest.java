@@ -24,7 +24,6 @@ import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
-import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A region that is behind denies no good command (P10, P11). */

@@ -1,6 +1,5 @@
 package latchkey.consensus.raft;
 
-import latchkey.link.AddressBook;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
@@ -29,6 +28,7 @@ import latchkey.consensus.floor.Peers;
 import latchkey.consensus.health.Condition;
 import latchkey.consensus.health.Health;
 import latchkey.consensus.health.Precedence;
+import latchkey.link.AddressBook;
 import latchkey.link.Credentials;
 import latchkey.link.Halt;
 import latchkey.link.Identity;

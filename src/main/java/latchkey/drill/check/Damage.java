@@ -65,8 +65,7 @@ record Damage(Run run, List<FaultSpan> faults) {
   boolean reaches(int one, int other) {
     return linked(one, other)
         || IntStream.range(0, run.regions().size())
-            .anyMatch(
-                third -> linked(one, third) && linked(third, other) && !mayLackMajority(one));
+            .anyMatch(third -> linked(one, third) && linked(third, other) && !mayLackMajority(one));
   }
 
   private static boolean cuts(FaultSpan fault, int from, int to) {

@@ -1,6 +1,5 @@
 package latchkey.server.api;
 
-import latchkey.link.Upkeep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import latchkey.api.LevelReply;
 import latchkey.audit.Health;
 import latchkey.audit.Holding;
 import latchkey.consensus.MemberStatus;
+import latchkey.link.Upkeep;
 import latchkey.model.Layout;
 import latchkey.model.Settings;
 import latchkey.server.ConfirmationAge;
@@ -32,7 +32,12 @@ import org.jspecify.annotations.Nullable;
  * @param holders the store members that reported on their copies of the audit log
  */
 record ClusterPicture(
-    Layout layout, Settings settings, int level, Survey survey, Map<String, Holding> holders, long nowMs) {
+    Layout layout,
+    Settings settings,
+    int level,
+    Survey survey,
+    Map<String, Holding> holders,
+    long nowMs) {
   private static final String UNREACHABLE = "unreachable";
   private static final String BAD_DISK = "its audit disk is full, failing or slow";
   private static final String NO_COPIES =
@@ -98,7 +103,7 @@ record ClusterPicture(
             ? null
             : new ClusterReply.Copies(holding.owed(), holding.refilling()),
         null,
- warnings(status.upkeep()));
+        warnings(status.upkeep()));
   }
 
   private Node server(RegionReport.Server server, String region) {

@@ -61,7 +61,12 @@ record StatusEndpoints(
   private Reply picture(Survey survey, Map<String, Holding> holders) {
     return Bodies.reply(
         new ClusterPicture(
-                broker.layout(), broker.settings(), broker.view().level(), survey, holders, broker.timeMs())
+                broker.layout(),
+                broker.settings(),
+                broker.view().level(),
+                survey,
+                holders,
+                broker.timeMs())
             .seenFrom(processId, broker.region(), broker.audit().room()));
   }
 

@@ -37,7 +37,11 @@ public final class MemberMetrics {
   private volatile boolean canSave = true;
   private long periodsInCut;
 
-  private MemberMetrics(PrometheusRegistry metrics, Broker broker, UpkeepMetrics upkeeps, Supplier<List<String>> members) {
+  private MemberMetrics(
+      PrometheusRegistry metrics,
+      Broker broker,
+      UpkeepMetrics upkeeps,
+      Supplier<List<String>> members) {
     this.upkeeps = upkeeps;
     this.broker = broker;
     Series.gauges(
@@ -80,7 +84,12 @@ public final class MemberMetrics {
   }
 
   public static void register(
-      PrometheusRegistry metrics, Broker broker, ClusterSearch audit, UpkeepMetrics upkeeps, Loop loop, String region) {
+      PrometheusRegistry metrics,
+      Broker broker,
+      ClusterSearch audit,
+      UpkeepMetrics upkeeps,
+      Loop loop,
+      String region) {
     Supplier<List<String>> members = () -> broker.layout().membersIn(region);
     var all = new MemberMetrics(metrics, broker, upkeeps, members);
     loop.every(MemberStatus.WINDOW_MS, () -> members.get().forEach(all::ask));

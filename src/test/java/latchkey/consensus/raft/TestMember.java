@@ -1,6 +1,5 @@
 package latchkey.consensus.raft;
 
-import latchkey.link.AddressBook;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -17,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import latchkey.consensus.Position;
 import latchkey.consensus.PromiseRecord;
 import latchkey.consensus.ReplicatedLog;
+import latchkey.link.AddressBook;
 import latchkey.link.Credentials;
 import latchkey.link.LinkListener;
 import latchkey.link.NettyLoop;
@@ -48,7 +48,14 @@ final class TestMember implements ReplicatedLog.Listener {
     loop = new NettyLoop(id, failure::complete);
     listener = new LinkListener(credentials, () -> Level.FIRST);
     var host =
-        new RaftLog.Host(loop, credentials, new AddressBook(), peers, listener, overrides::add, failure::complete);
+        new RaftLog.Host(
+            loop,
+            credentials,
+            new AddressBook(),
+            peers,
+            listener,
+            overrides::add,
+            failure::complete);
     log = new RaftLog(options, record, host);
     address = listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     loop.execute(() -> log.start(this));

@@ -70,7 +70,7 @@ class NeverConfirmedTest {
             Map.of(),
             Map.of("west", new RegionReport(Standing.STALE, 0, ageMs, List.of(), 0, ceilingMs, 0)),
             false);
-    return new ClusterPicture(layout, SETTINGS, Level.NEWEST, survey, Map.of())
+    return new ClusterPicture(layout, SETTINGS, Level.NEWEST, survey, Map.of(), 0)
         .seenFrom("east-server-0", "east", Health.Room.OK)
         .regions()
         .getFirst();

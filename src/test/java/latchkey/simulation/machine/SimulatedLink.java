@@ -1,9 +1,9 @@
 package latchkey.simulation.machine;
 
-import latchkey.link.Identity;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import latchkey.link.Identity;
 import latchkey.link.Lane;
 import latchkey.link.Link;
 import latchkey.link.LinkException;
