@@ -987,7 +987,18 @@ components:
       properties:
         records: {type: array, items: {$ref: "#/components/schemas/AuditRecord"}}
         unanswered: {type: array, items: {type: string}, description: "Regions whose records are missing, in whole or in part."}
+        gaps:
+          type: array
+          description: On the first page, the periods of which a region has lost records. That region is also unanswered.
+          items: {$ref: "#/components/schemas/Gap"}
         next: {type: string, description: "Present if there may be more, even on an empty page."}
+    Gap:
+      type: object
+      required: [region, until]
+      properties:
+        region: {type: string}
+        since: {type: string, format: date-time, description: Absent if it is not known when the period began.}
+        until: {type: string, format: date-time}
     StatusReply:
       type: object
       required: [state, mark_index, confirmation_age_ms]

@@ -98,11 +98,17 @@ class Timeline:
         spans = self.down(server) | self.isolated(server)
         spans |= self._store_outage(region) | self._store_outage(home)
         if home != region:
-            apart = self._severed(region, home).shifted(0, DENY_AFTER_HEAL_S)
+            apart = self._out_of_reach(region, home).shifted(0, DENY_AFTER_HEAL_S)
             spans |= apart | self.lag(home).shifted(-DENY_S)
         if needs_directory:
             spans |= self.lag(region) | self._directory_outage(region)
         return spans
+
+    def _out_of_reach(self, region: str, home: str) -> Spans:
+        """A current region goes round one cut link, through the third region's witness."""
+        (third,) = set(self._run.shards) - {region, home}
+        no_way_round = self._severed(region, third) | self._severed(third, home) | self.lag(region)
+        return self._severed(region, home) & no_way_round
 
     def _directory_outage(self, region):
         """The leader may be anywhere, so any cut or silence may begin an election."""

@@ -1,5 +1,6 @@
 package latchkey.audit;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import latchkey.model.Layout;
 import latchkey.wire.Feature;
 
@@ -39,6 +41,50 @@ public record ClusterSearch(Supplier<Layout> layouts, Channel channel) {
             _ -> {
               complete.values().removeIf(CompletableFuture::resultNow);
               return new Answer(results.page(), silent, List.copyOf(complete.keySet()));
+            });
+  }
+
+  /**
+   * The periods whose landmarks no member holds. Never fails. Ask after a {@link #search}, which
+   * waits for the newest records, and names a region with more than one silent member.
+   */
+  public CompletableFuture<List<Gap>> gaps(List<Landmark> landmarks, Set<String> silent) {
+    return channel
+        .loop()
+        .call(
+            () -> {
+              var gaps = new ArrayList<Gap>();
+              var asked = new ArrayList<CompletableFuture<?>>();
+              landmarks.stream()
+                  .collect(Collectors.groupingBy(it -> it.ifMissing().region()))
+                  .forEach(
+                      (region, own) ->
+                          asked.add(gapsIn(region, own, silent).thenAccept(gaps::addAll)));
+              return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+                  .thenApply(_ -> Gap.merged(gaps));
+            });
+  }
+
+  private CompletableFuture<List<Gap>> gapsIn(
+      String region, List<Landmark> landmarks, Set<String> silent) {
+    List<RemoteHolder> members = membersIn(region);
+    var stocks = new ArrayList<Ranges>();
+    return CompletableFuture.allOf(
+            members.stream()
+                .filter(it -> !silent.contains(it.id()))
+                .map(it -> it.stockFromAfar().thenAccept(stock -> stocks.add(stock.held())))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle(
+            (_, _) -> {
+              Ranges wanted = Ranges.union(landmarks.stream().map(Landmark::record).toList());
+              var missing = Set.copyOf(wanted.minus(Ranges.union(stocks)).list());
+              return landmarks.stream()
+                  .filter(
+                      it ->
+                          stocks.size() + 1 >= members.size()
+                              && missing.containsAll(it.record().list()))
+                  .map(Landmark::ifMissing)
+                  .toList();
             });
   }
 

@@ -24,6 +24,10 @@ record RemoteHolder(Link link, String id) {
         .thenApply(AuditRequest.STOCK::decode);
   }
 
+  CompletableFuture<Stock> stockFromAfar() {
+    return ask(new AuditRequest.TakeStock(), TIMEOUT_MS).thenApply(AuditRequest.STOCK::decode);
+  }
+
   CompletableFuture<Batch> read(Ranges wanted) {
     return ask(new AuditRequest.Read(wanted), TIMEOUT_MS).thenApply(AuditRequest.BATCH::decode);
   }

@@ -1,11 +1,15 @@
 package latchkey.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeSet;
@@ -31,7 +35,7 @@ import tools.jackson.databind.json.JsonMapper;
     footer = {
       "%nA time T is 2027-01-05T22:00:00Z, 2027-01-05T23:00+01:00, a day in UTC such as",
       "2027-01-05, or a time ago such as 12h.",
-      "%nExits 0, or 4 if a region did not answer."
+      "%nExits 0, or 4 if a region did not answer or has lost records."
     })
 final class AuditCommand implements Callable<Integer> {
   private static final int INCOMPLETE = 4;
@@ -78,6 +82,7 @@ final class AuditCommand implements Callable<Integer> {
     var ascii = JsonMapper.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
     var query = new AuditQuery(user, device, event, since, until);
     var unanswered = new TreeSet<String>();
+    var gaps = new ArrayList<AuditReply.Gap>();
     boolean any = false;
     try (Connection connection = cluster.connect()) {
       String credential = connection.credential();
@@ -93,15 +98,21 @@ final class AuditCommand implements Callable<Integer> {
           any = true;
         }
         unanswered.addAll(page.unanswered());
+        gaps.addAll(requireNonNullElse(page.gaps(), List.of()));
         next = output.print(text) ? page.next() : null;
       } while (next != null);
     }
     if (!any && !output.isJson()) {
       output.warn("No records found.");
     }
+    for (AuditReply.Gap gap : gaps) {
+      String from = gap.since() == null ? "before" : gap.since() + " to";
+      output.warn("%s has lost records from %s %s.".formatted(gap.region(), from, gap.until()));
+      unanswered.remove(gap.region());
+    }
     unanswered.forEach(
         region -> output.warn(region + " did not answer, so its records may be missing."));
-    return unanswered.isEmpty() ? 0 : INCOMPLETE;
+    return unanswered.isEmpty() && gaps.isEmpty() ? 0 : INCOMPLETE;
   }
 
   private static String line(JsonNode record, JsonMapper ascii) {

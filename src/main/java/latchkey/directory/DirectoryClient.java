@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import latchkey.consensus.CommittedLevel;
+import latchkey.consensus.Done;
 import latchkey.consensus.GroupClient;
 import latchkey.consensus.MemberStatus;
 import latchkey.consensus.Surroundings;
@@ -175,6 +177,25 @@ public final class DirectoryClient {
   /** For an added shard, to say which steps of its growth have arrived, and which may begin. */
   public CompletableFuture<Saved> advance(Growth growth) {
     return group.call(new DirectoryRequest.Advance(growth), Saved.class, DECISION_TIMEOUT_MS);
+  }
+
+  /** Reports the calling server, which started at that time. May be repeated. */
+  public CompletableFuture<Done> enlist(long startedMs, Optional<ListedServer.Kept> last) {
+    return group.call(
+        new DirectoryRequest.Enlist(startedMs, last), Done.class, DECISION_TIMEOUT_MS);
+  }
+
+  /** Every server, with its runs of these times, from the leader or else this region's member. */
+  public CompletableFuture<List<ListedServer>> servers(long fromMs, long untilMs) {
+    if (!Feature.SERVER_REGISTER.isOnAt(level.get())) {
+      return completedFuture(List.of());
+    }
+    var request = new DirectoryRequest.ListServers(fromMs, untilMs);
+    Class<DirectoryRequest.Servers> reply = DirectoryRequest.Servers.class;
+    return read(request, reply)
+        .exceptionallyCompose(
+            _ -> group.ask(nearMember, request, reply, Lane.LIVE, ANSWER_TIMEOUT_MS))
+        .thenApply(DirectoryRequest.Servers::all);
   }
 
   /** Commits a feature level. This client must send at that level. */

@@ -1,5 +1,6 @@
 package latchkey.directory;
 
+import java.util.Optional;
 import latchkey.model.Account;
 import latchkey.model.Growth;
 import latchkey.wire.Codec;
@@ -39,4 +40,9 @@ sealed interface DirectoryCommand {
   /** Adds this admin if no other can sign in. Gives {@link Saved}. */
   @Since(5)
   record Rescue(Account admin) implements DirectoryCommand {}
+
+  /** A server reports to the {@link ServerRegister}. */
+  @Since(5)
+  record Enlist(String server, String region, long startedMs, Optional<ListedServer.Kept> last)
+      implements DirectoryCommand {}
 }

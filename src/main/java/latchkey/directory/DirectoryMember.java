@@ -143,7 +143,9 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
               && layout.members(note.shard()).contains(caller.id());
       case DirectoryRequest.CheckReach _,
           DirectoryRequest.CommitMarks _,
+          DirectoryRequest.Enlist _,
           DirectoryRequest.ListCodeLocks _,
+          DirectoryRequest.ListServers _,
           DirectoryRequest.Propose _,
           DirectoryRequest.Raise _,
           DirectoryRequest.ReadLocks _ ->
@@ -176,6 +178,11 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
           replica.barrier().thenApply(_ -> state.locksOn(subject));
       case DirectoryRequest.ListCodeLocks(String after, int most) ->
           replica.barrier().thenApply(_ -> state.codeLocksAfter(after, most));
+      case DirectoryRequest.Enlist(long startedMs, var last) ->
+          replica.submit(
+              new DirectoryCommand.Enlist(caller.id(), caller.region(), startedMs, last));
+      case DirectoryRequest.ListServers(long fromMs, long untilMs) ->
+          completedFuture(state.servers.during(fromMs, untilMs));
       case DirectoryRequest.FindRestore(long index, int level) ->
           onceAtLevel(level, index)
               .thenApply(

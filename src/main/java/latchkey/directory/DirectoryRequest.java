@@ -1,5 +1,6 @@
 package latchkey.directory;
 
+import java.util.List;
 import java.util.Optional;
 import latchkey.feed.Want;
 import latchkey.model.Growth;
@@ -95,4 +96,14 @@ sealed interface DirectoryRequest {
   /** From a shard that this growth adds. Gives {@link Saved}. */
   @Since(3)
   record Advance(Growth growth) implements DirectoryRequest {}
+
+  /** From a server, about itself. Gives {@link latchkey.consensus.Done}. */
+  @Since(5)
+  record Enlist(long startedMs, Optional<ListedServer.Kept> last) implements DirectoryRequest {}
+
+  /** Gives {@link Servers}, each with its runs of these times. Any member answers. */
+  @Since(5)
+  record ListServers(long fromMs, long untilMs) implements DirectoryRequest {}
+
+  record Servers(List<ListedServer> all) {}
 }

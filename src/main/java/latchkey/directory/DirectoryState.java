@@ -58,6 +58,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   private final Map<Long, Dated> bulks = new TreeMap<>();
   private final LastRestore lastRestore = new LastRestore();
   private final Tail tail = new Tail();
+  final ServerRegister servers = new ServerRegister();
   private long nowMs;
 
   DirectoryState() {
@@ -116,6 +117,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       case DirectoryCommand.Raise(int level) -> raise(level);
       case DirectoryCommand.Regain(int level, long index) -> regain(level, index);
       case DirectoryCommand.Advance(Growth growth) -> advance(growth);
+      case DirectoryCommand.Enlist report -> servers.take(report, nowMs);
       case DirectoryCommand.Prune(long markLifetimeMs) -> prune(markLifetimeMs);
       case DirectoryCommand.Rescue(Account admin) -> rescue(admin);
       // These hold even if they shut out the last admin, whom a rescue then replaces.
@@ -525,6 +527,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
         FrozenPart.of(DATED, bulks.values()),
         secrets.freeze(),
         lastRestore.freeze(),
+        servers.freeze(),
         tail.freeze(),
         overtaking.recent().freeze(),
         ownMarks.freeze());
@@ -543,6 +546,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     DATED.readAll(in).forEach(bulk -> bulks.put(bulk.number(), bulk));
     secrets.restore(in, version);
     lastRestore.restore(in, version);
+    servers.restore(in, version);
     tail.restore(in, version);
     overtaking.recent().restore(in, version);
     ownMarks.restore(in, version);

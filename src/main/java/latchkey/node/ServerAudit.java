@@ -61,6 +61,7 @@ final class ServerAudit implements Trail, Retention {
   private final Exporters exporters;
   private volatile BooleanSupplier levelIsCurrent = () -> false;
   private volatile LongSupplier groupTimeMs = () -> 0;
+  private volatile Extent lastKept = Extent.EMPTY;
   private volatile Supplier<View> view = () -> View.EMPTY;
 
   ServerAudit(Node node, ServerOptions options, PrometheusRegistry metrics) throws IOException {
@@ -133,6 +134,11 @@ final class ServerAudit implements Trail, Retention {
     return new ServerNote(Release.NAME, copies.health().ownDiskIsBad(), exporters.lags());
   }
 
+  /** For any thread. The newest batch that two machines have. */
+  Extent lastKept() {
+    return lastKept;
+  }
+
   /** A log that does all the work of writing, but keeps nothing. */
   AuditWriter discarding(String server) {
     return AuditWriter.discarding(server, lane.loop());
@@ -202,6 +208,7 @@ final class ServerAudit implements Trail, Retention {
 
   private CompletableFuture<Void> keep(Batch batch, boolean vital) {
     CompletableFuture<Void> kept = copies.keep(batch, vital);
+    kept.thenRun(() -> lastKept = batch.extent());
     return recordsExpire ? kept.thenCompose(_ -> clock.vouchFor(batch.extent())) : kept;
   }
 

@@ -101,6 +101,7 @@ public final class ServerNode {
     node.warnOf(apiExpiry);
     Supplier<Upkeep> upkeep = () -> node.around.link().upkeep().orElseThrow().and(apiExpiry);
     broker.report(() -> log.note().with(upkeep.get()));
+    broker.servers().follow(log::lastKept);
     String region = node.config.identity().region();
     BrokerMetrics.register(metrics, broker, audit, region);
     var upkeeps = new UpkeepMetrics(metrics, node.id(), upkeep);

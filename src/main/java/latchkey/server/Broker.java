@@ -64,6 +64,7 @@ public final class Broker {
   private final Enrolments enrolments;
   private final Roster roster;
   private final Backups backups;
+  private final ServerList servers;
 
   private final Arrivals arrivals;
   private final Intake intake;
@@ -92,6 +93,7 @@ public final class Broker {
     localLocking = new LocalLocking(core, signIns);
     changes = new Changes(core, localLocking, lastAdmin);
     backups = new Backups(core, changes);
+    servers = new ServerList(core);
     enrolments = new Enrolments(core, signIns, changes, keyFit);
     roster = new Roster(core, signIns, cache);
   }
@@ -169,6 +171,10 @@ public final class Broker {
 
   public Backups backups() {
     return backups;
+  }
+
+  public ServerList servers() {
+    return servers;
   }
 
   public Upgrades upgrades() {
@@ -419,6 +425,7 @@ public final class Broker {
       spreading.heard(renewal.overShare());
       wellness.renewed();
       saver.progressed();
+      servers.renewed();
       opening.renewed();
       reporting.accept(renewal);
       if (Feature.QUIET_SERVERS.isOnAt(core.mirror.level())) {

@@ -1,6 +1,7 @@
 package latchkey.server;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import latchkey.consensus.Surroundings;
 import latchkey.directory.DirectoryClient;
+import latchkey.directory.ListedServer;
 import latchkey.directory.Saved;
 import latchkey.model.Layout;
 import latchkey.model.Refusal;
@@ -19,11 +21,14 @@ import latchkey.wire.Level;
 
 /**
  * Commits this release's feature level, once every known process supports it. Those are the members
- * in the layout, and the servers that have polled a witness. Any thread may call it.
+ * in the layout, and the servers that a witness or the directory has heard from in the last hour.
+ * Any thread may call it.
  */
 public final class Upgrades {
   /** For two machines whose clocks run at slightly different rates. */
   private static final long MARGIN_MS = 100;
+
+  private static final long RETIRED_AFTER_MS = 3_600_000;
 
   private final Core core;
   private final Surroundings ahead;
@@ -56,7 +61,10 @@ public final class Upgrades {
   }
 
   private CompletableFuture<Void> requireSupport() {
-    return joined(core.around.layout().regions().stream().map(region -> obstaclesIn(region.name())))
+    CompletableFuture<List<ListedServer>> listed = core.directory.servers(0, 0);
+    return joined(
+            core.around.layout().regions().stream()
+                .map(region -> obstaclesIn(region.name(), listed)))
         .thenAccept(
             obstacles -> {
               if (!obstacles.isEmpty()) {
@@ -71,14 +79,23 @@ public final class Upgrades {
   /**
    * Only a witness of this release can tell the levels of its servers, so the members come first.
    */
-  private CompletableFuture<List<String>> obstaclesIn(String region) {
+  private CompletableFuture<List<String>> obstaclesIn(
+      String region, CompletableFuture<List<ListedServer>> listed) {
     Layout layout = core.around.layout();
     return joined(layout.membersIn(region).stream().map(this::obstaclesOf))
         .thenCompose(
             members ->
                 members.isEmpty()
                     ? completeReport(new StoreClient(ahead, layout.witnessOf(region)))
-                        .thenApply(Upgrades::obstaclesAmong)
+                        .thenCompose(
+                            report ->
+                                listed
+                                    .thenApply(all -> obstaclesAmong(report, region, all))
+                                    .exceptionally(
+                                        _ ->
+                                            List.of(
+                                                "the directory did not list the servers of "
+                                                    + region)))
                         .exceptionally(_ -> List.of("the witness of " + region + " did not answer"))
                     : completedFuture(members));
   }
@@ -112,11 +129,17 @@ public final class Upgrades {
             });
   }
 
-  private static List<String> obstaclesAmong(RegionReport report) {
+  private List<String> obstaclesAmong(
+      RegionReport report, String region, List<ListedServer> listed) {
     var found = new ArrayList<String>();
     report
         .servers()
         .forEach(each -> found.addAll(obstacles(each.id(), !each.isSilent(), each.level())));
+    var polled = report.servers().stream().map(RegionReport.Server::id).collect(toSet());
+    listed.stream()
+        .filter(it -> it.region().equals(region) && !polled.contains(it.id()))
+        .filter(it -> core.lease.timeMs() - it.seenAtMs() < RETIRED_AFTER_MS)
+        .forEach(it -> found.addAll(obstacles(it.id(), false, 0)));
     return found;
   }
 

@@ -149,6 +149,12 @@ public enum Feature {
   /** After a restore or an override that leaves no admin, the directory adds one. */
   RESCUED_ADMINS(5),
 
+  /** A process that cannot reach another region's store goes through the third region. */
+  THROUGH_THE_THIRD_REGION(5),
+
+  /** The directory lists the servers, and how far the audit records of each have come. */
+  SERVER_REGISTER(5),
+
   /** A revocation retires every login name that it may hit, and no shard counts shells. */
   LOGIN_NAMES(5);
 

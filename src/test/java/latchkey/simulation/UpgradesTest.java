@@ -88,6 +88,21 @@ class UpgradesTest {
     assertThat(upgrade(world, ADMIN)).as("only that server was in the way").isEqualTo(SAVED);
   }
 
+  @InWorlds
+  void theDirectoryKnowsAServerThatItsWholeWitnessHasForgotten(long seed) {
+    var world = World.threeRegions(seed);
+    world.runFor(ofSeconds(2));
+    world.servers(EAST).getLast().kill();
+    world.witness(EAST).forEach(Member::restart);
+    world.directory().forEach(Member::restart);
+    world.runFor(ofSeconds(15));
+    assertThat(upgrade(world, ADMIN)).isEqualTo(CONFLICT);
+
+    world.servers(EAST).getLast().start();
+    world.runFor(ofSeconds(5));
+    assertThat(upgrade(world, ADMIN)).isEqualTo(SAVED);
+  }
+
   /** Such a server looks like a retired one. */
   @Test
   @KnownIssue

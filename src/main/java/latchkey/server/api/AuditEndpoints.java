@@ -1,6 +1,7 @@
 package latchkey.server.api;
 
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -12,7 +13,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import latchkey.api.AuditQuery;
 import latchkey.audit.ClusterSearch;
+import latchkey.audit.Gap;
 import latchkey.audit.Key;
+import latchkey.audit.Landmark;
 import latchkey.audit.Place;
 import latchkey.audit.Search;
 import latchkey.model.Authority;
@@ -31,6 +34,7 @@ import latchkey.server.audit.Remasking;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
 import latchkey.wire.MalformedException;
+import tools.jackson.core.JsonGenerator;
 
 /** Searches the whole cluster's audit log, for whoever may read. */
 record AuditEndpoints(Broker broker, ClusterSearch cluster) {
@@ -103,9 +107,18 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
             ? CompletableFuture.completedFuture(Set.of())
             : broker.regionsWithStrandedRecords(since.timeMs(), search.untilMs());
     Set<String> skipped = Set.copyOf(cursor.map(Cursor::silent).orElse(List.of()));
-    return stranded
+    CompletableFuture<List<Landmark>> landmarks =
+        cursor.isPresent()
+            ? CompletableFuture.completedFuture(List.of())
+            : broker.servers().landmarks(since.timeMs(), search.untilMs());
+    // Every landmark is older than the search, which waits for such records to be copied.
+    return CompletableFuture.allOf(stranded, landmarks)
         .thenCompose(_ -> cluster.search(search, skipped))
-        .thenCombineAsync(stranded, (answer, regions) -> reply(by, answer, regions));
+        .thenCompose(
+            answer ->
+                cluster
+                    .gaps(landmarks.resultNow(), answer.silent())
+                    .thenApplyAsync(gaps -> reply(by, answer, stranded.resultNow(), gaps)));
   }
 
   private static List<Key> keys(Parameters given) {
@@ -137,9 +150,11 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
   }
 
   /** The records are JSON already, and go out as they are stored, but for secrets. */
-  private Reply reply(SignIn by, ClusterSearch.Answer answer, Set<String> stranded) {
+  private Reply reply(
+      SignIn by, ClusterSearch.Answer answer, Set<String> stranded, List<Gap> gaps) {
     var unanswered = new LinkedHashSet<>(answer.unanswered());
     unanswered.addAll(stranded);
+    gaps.forEach(gap -> unanswered.add(gap.region()));
     var remasking = new Remasking(Platforms.in(broker::view));
     boolean seesLocks = Authority.of(broker.view().estate(), by.principal()).seesCodeLocks();
     return Reply.json(
@@ -156,12 +171,29 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
               json.writeEndArray().writeArrayPropertyStart("unanswered");
               unanswered.forEach(json::writeString);
               json.writeEndArray();
+              write(gaps, json);
               answer
                   .found()
                   .through()
                   .map(place -> new Cursor(place, List.copyOf(answer.silent())).text())
                   .ifPresent(next -> json.writeStringProperty("next", next));
             }));
+  }
+
+  private static void write(List<Gap> gaps, JsonGenerator json) {
+    if (gaps.isEmpty()) {
+      return;
+    }
+    json.writeArrayPropertyStart("gaps");
+    for (Gap gap : gaps) {
+      json.writeStartObject().writeStringProperty("region", gap.region());
+      if (gap.fromMs() != 0) {
+        json.writeStringProperty("since", Instant.ofEpochMilli(gap.fromMs()).toString());
+      }
+      json.writeStringProperty("until", Instant.ofEpochMilli(gap.untilMs()).toString());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
   }
 
   /** Only a right password gets as far as a lock. A quote inside a value is always escaped. */

@@ -57,6 +57,16 @@ class FaultsTest {
   }
 
   @Test
+  void oneCutLinkDoesNotButTwoDo() {
+    drill.cutLink(WEST, EAST, 5, 50);
+    drill.logIn(IOS, 1).command(7, EAST_0, NO);
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+
+    drill.cutLink(Script.CENTRAL, EAST, 5, 50);
+    assertThat(drill.violations()).isEmpty();
+  }
+
+  @Test
   void pastTheCeilingARegionMustRefuse() {
     drill.ceiling(20).cut(WEST, 5, 50);
     var shell = drill.logIn(IOS, 1).command(23, YES).command(24.5, NO).command(26, NO);

@@ -1,0 +1,49 @@
+package latchkey.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import latchkey.audit.SimulatedRegion.Host;
+import org.junit.jupiter.api.Test;
+
+class GapsTest {
+  private final SimulatedRegion region = new SimulatedRegion(1, Map.of());
+  private final List<Landmark> landmarks = new ArrayList<>();
+
+  @Test
+  void aRebuiltRegionLacksThePeriodBeforeAndNotTheOneAfter() {
+    writeDuring(0, 10);
+    writeDuring(10, 20);
+    region.hosts().forEach(Host::destroy);
+    region.hosts().forEach(Host::start);
+    writeDuring(20, 30);
+
+    assertThat(gaps()).containsExactly(new Gap("west", 0, 20));
+  }
+
+  @Test
+  void membersThatAreOnlySilentShowNoLoss() {
+    writeDuring(0, 10);
+    region.refusesAtOnce = true;
+
+    for (Host member : region.members) {
+      member.machine.process().kill();
+      assertThat(gaps()).isEmpty();
+    }
+  }
+
+  private void writeDuring(long fromMs, long untilMs) {
+    region.load(2000);
+    var last = new Ranges(List.of(region.acknowledged.getLast().range()));
+    landmarks.add(new Landmark(last, new Gap("west", fromMs, untilMs)));
+    region.scheduler.runFor(5000);
+  }
+
+  private List<Gap> gaps() {
+    var search = new ClusterSearch(() -> SimulatedRegion.LAYOUT, region.server.channel);
+    return region.settle(search.gaps(landmarks, Set.of())).join();
+  }
+}
