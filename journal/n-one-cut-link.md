@@ -41,3 +41,10 @@ so 300 idle servers would have held 1,800 tunnels.
 A way that takes over 300 ms seems silent at every call, and could have changed carriers for ever. A bypass is now taken only if nothing has been heard since it was probed.
 
 The tests are `OneLinkDownTest` and three in `TlsLinkTest`. The drill's checker no longer excuses a failure across one cut link.
+
+## What the simulation showed
+
+Two scenarios delayed a request by slowing one link, and it now went round. They close the tunnels first, and are otherwise as they were.
+
+New messages give every seed another run, and seed 216 failed on `A_LINE_ENDS_WITH_ITS_SHELLS`. No link was down. An admin had closed an open shell's line on a box with no start records and no times,
+and the stop of a newer shell of 0.8 s was taken for the closed one's. That is a known issue of counted shells, in `GuessedRightsTest`.

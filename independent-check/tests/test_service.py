@@ -32,6 +32,13 @@ class Service(Story):
         self.command(21, **NO_LEASE)
         self.breaks("S1", "P12a")
 
+    def test_one_cut_link_excuses_no_denial_but_two_do(self):
+        self.record.faults.append(Fault("cut_link", ["west", "east"], 10, 10, 50, 50, 50))
+        self.command(20, server="east", **NO_LEASE)
+        self.assertTrue(self.tally("S1").violations)
+        self.record.faults.append(Fault("cut_link", ["central", "east"], 10, 10, 50, 50, 50))
+        self.assertFalse(self.tally("S1").violations)
+
     def test_a_healthy_server_may_repeat_only_a_stale_ones_refusal(self):
         self.fault("cut", "east", 10, 200)
         self.mint(200.1, "u")

@@ -53,6 +53,11 @@ public final class Replica<C> implements ReplicatedLog.Listener {
 
   private static final Codec<Entry> ENTRIES = Codec.of(Entry.class);
   private static final int ENTRY_BYTES = 512 << 10;
+
+  /** Where a sync takes this long, a backlog clears sooner in larger entries. */
+  private static final long SLOW_SYNC_MS = 100;
+
+  private static final int ENTRY_BYTES_ON_A_SLOW_DISK = 4 << 20;
   private static final long BEHIND_MS = 3000;
   private static final int MAX_QUEUED = 20_000;
   private static final int MAX_QUEUED_BYTES = 16 << 20;
@@ -332,6 +337,11 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     }
   }
 
+  private boolean hasRoomAfter(long bytes) {
+    return bytes < ENTRY_BYTES
+        || (bytes < ENTRY_BYTES_ON_A_SLOW_DISK && slowestSyncMs() >= SLOW_SYNC_MS);
+  }
+
   private void flush() {
     flushDue = false;
     if (queue.isEmpty()) {
@@ -341,7 +351,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     var encoded = new ArrayList<byte[]>();
     long bytes = 0;
     int level = queue.element().level();
-    while (!queue.isEmpty() && queue.element().level() == level && bytes < ENTRY_BYTES) {
+    while (!queue.isEmpty() && queue.element().level() == level && hasRoomAfter(bytes)) {
       Offered next = queue.remove();
       batch.add(next);
       if (next.command() != null) {

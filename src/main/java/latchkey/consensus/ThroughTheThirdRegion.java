@@ -26,7 +26,8 @@ final class ThroughTheThirdRegion implements Bypass {
 
   @Override
   public boolean leadsTo(String target) {
-    return Feature.THROUGH_THE_THIRD_REGION.isOnAt(around.level().get()) && !carriersTo(target).isEmpty();
+    return Feature.THROUGH_THE_THIRD_REGION.isOnAt(around.level().get())
+        && !carriersTo(target).isEmpty();
   }
 
   /** One at a time, since each costs two handshakes. Processes begin with different ones. */

@@ -100,8 +100,8 @@ public final class Download {
     }
   }
 
-  /** Logins share the log, and must not wait behind a much larger entry. */
-  private static final int MOST_UNCOMMITTED_PAGES = 6;
+  /** Logins share the log, and must not wait behind many more. */
+  private static final int MOST_UNCOMMITTED_PAGES = 12;
 
   private final Mirror mirror;
   private final Fetch fetch;

@@ -30,16 +30,16 @@ import org.junit.jupiter.api.Test;
 class CatchUpTest {
   @Test
   void aLongCatchUpDeniesNoGoodCommand() {
-    assertCatchUpDeniesNothing(0);
+    assertCatchUpDeniesNothing(1, 0);
   }
 
-  @Test
-  void norDoesOneOnSlowDisks() {
-    assertCatchUpDeniesNothing(400);
+  @InWorlds
+  void norDoesOneOnSlowDisks(long seed) {
+    assertCatchUpDeniesNothing(seed, 400);
   }
 
-  private static void assertCatchUpDeniesNothing(long syncMs) {
-    var world = World.threeRegions(1);
+  private static void assertCatchUpDeniesNothing(long seed, long syncMs) {
+    var world = World.threeRegions(seed);
     Client west = world.region(WEST);
     Shell shell = west.logIn(MONITOR, ROUTER);
     world.cutOff(WEST);

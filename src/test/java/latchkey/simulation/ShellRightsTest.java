@@ -252,6 +252,7 @@ class ShellRightsTest {
     int east = Region.ALL.indexOf(EAST);
     int west = Region.ALL.indexOf(WEST);
     world.network().setExtraDelay(east, west, 4000);
+    world.network().closeTunnels();
     assertThat(shell.another().execAt(far).await().isYes()).isFalse();
     world.network().setExtraDelay(east, west, 0);
     world.runFor(ofSeconds(6));

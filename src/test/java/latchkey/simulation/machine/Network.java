@@ -38,6 +38,7 @@ public final class Network {
   private final List<Runnable> heldByIsolation = new ArrayList<>();
   private final RoundTrips roundTrips;
   private long silentSinceMs;
+  private boolean hasTunnels = true;
   private Runnable onChange = () -> {};
 
   public Network(Scheduler scheduler, long wanRoundTripMs) {
@@ -88,6 +89,15 @@ public final class Network {
   public void setExtraDelay(int from, int to, long extraMs) {
     paths[from][to].extraMs = extraMs;
     changed();
+  }
+
+  /** For a scenario that needs a call to stay on a slow path. */
+  public void closeTunnels() {
+    hasTunnels = false;
+  }
+
+  boolean hasTunnels() {
+    return hasTunnels;
   }
 
   public boolean isOpen(int from, int to) {
