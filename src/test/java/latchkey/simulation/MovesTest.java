@@ -59,6 +59,7 @@ class MovesTest {
     Server far = world.region(EAST).server();
     assertThat(first.runAt(far, COMMAND).await()).isEqualTo(PERMITTED);
     world.network().setExtraDelay(Region.ALL.indexOf(WEST), Region.ALL.indexOf(EAST), 700);
+    world.network().closeTunnels();
 
     var exec = first.another().execAt(far);
     rename.sendTo(far);
