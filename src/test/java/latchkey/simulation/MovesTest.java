@@ -57,6 +57,7 @@ class MovesTest {
             .history()
             .edits(List.of(new Edit.RemoveDevice(SWITCH.name()), new Edit.PutDevice(renamed)));
     Server far = world.region(EAST).server();
+    world.runUntil(far.broker().canSave()::isDone); // It may still take west for the leader.
     assertThat(first.runAt(far, COMMAND).await()).isEqualTo(PERMITTED);
     world.network().setExtraDelay(Region.ALL.indexOf(WEST), Region.ALL.indexOf(EAST), 700);
     world.network().closeTunnels();
