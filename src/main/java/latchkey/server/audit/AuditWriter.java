@@ -160,7 +160,7 @@ public final class AuditWriter implements Audit, Closeable {
   }
 
   private CompletableFuture<Void> submit(Entry entry) {
-    return commit.submit(entry, entry.bytes());
+    return commit.submit(entry, entry.bytes(), entry.vital());
   }
 
   /** Syslog comes first, so that it has the records that failing disks lose. */

@@ -40,12 +40,17 @@ final class GroupCommit<T> implements AutoCloseable {
   /** It also goes at this size, so that no group holds up the loop for long. */
   private static final long FULL_BYTES = 1 << 20;
 
+  /** A group of this many is worth its sync, and is not {@linkplain Spacing spaced out}. */
+  static final int AMPLE_ITEMS = 16;
+
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(5);
 
   private static final class Group<T> {
     final List<T> items = new ArrayList<>();
     final List<CompletableFuture<Void>> waiters = new ArrayList<>();
     long bytes;
+    boolean isUrgent;
+    long startedMs;
   }
 
   private final Loop loop;
@@ -54,6 +59,8 @@ final class GroupCommit<T> implements AutoCloseable {
   private Group<T> open = new Group<>();
   private int underWay;
   private long startedMs;
+  private final Spacing spacing = new Spacing();
+  private long spacedUntilMs = Long.MIN_VALUE / 2;
   private boolean startIsDue;
   private boolean timerIsSet;
   private boolean closed;
@@ -75,15 +82,20 @@ final class GroupCommit<T> implements AutoCloseable {
 
   /** Completes once the item is stored, and fails if it may not be. */
   CompletableFuture<Void> submit(T item, long bytes) {
+    return submit(item, bytes, true);
+  }
+
+  /** The same. An item that is not urgent may wait for company while groups are slow. */
+  CompletableFuture<Void> submit(T item, long bytes, boolean urgent) {
     var waiter = new CompletableFuture<Void>();
-    return offer(item, bytes, waiter)
+    return offer(item, bytes, waiter, urgent)
         ? waiter
         : CompletableFuture.failedFuture(new IOException("the audit log takes no more records"));
   }
 
   /** Queues an item that nobody waits for. False if it is refused. */
   boolean add(T item, long bytes) {
-    return offer(item, bytes, null);
+    return offer(item, bytes, null, false);
   }
 
   /** How many items were refused, or may not have been stored. */
@@ -108,7 +120,9 @@ final class GroupCommit<T> implements AutoCloseable {
   }
 
   /** The loop is woken outside the lock, since that is a system call. */
-  private boolean offer(T item, long bytes, @Nullable CompletableFuture<Void> waiter) {
+  private boolean offer(
+      T item, long bytes, @Nullable CompletableFuture<Void> waiter, boolean urgent) {
+    long openMs;
     boolean starts;
     boolean setsTimer;
     synchronized (this) {
@@ -118,6 +132,7 @@ final class GroupCommit<T> implements AutoCloseable {
       }
       open.items.add(item);
       open.bytes += bytes;
+      open.isUrgent |= urgent || open.items.size() >= AMPLE_ITEMS;
       unstoredBytes += bytes;
       if (waiter != null) {
         open.waiters.add(waiter);
@@ -129,18 +144,23 @@ final class GroupCommit<T> implements AutoCloseable {
       startIsDue |= starts;
       setsTimer = !timerIsSet && !startIsDue;
       timerIsSet |= setsTimer;
+      openMs = setsTimer ? Math.max(LONGEST_OPEN_MS, spaceLeftMs()) : 0;
     }
     if (starts) {
       loop.execute(this::start);
     } else if (setsTimer) {
-      loop.schedule(LONGEST_OPEN_MS, this::timeUp);
+      loop.schedule(openMs, this::timeUp);
     }
     return true;
   }
 
   /** Two groups at once cost more CPU and save no time; see journal/audit-group-commit.md. */
   private boolean isAwaited() {
-    return underWay == 0 && !open.waiters.isEmpty();
+    return underWay == 0 && !open.waiters.isEmpty() && spaceLeftMs() <= 0;
+  }
+
+  private long spaceLeftMs() {
+    return open.isUrgent ? 0 : spacedUntilMs - loop.monotonicMs();
   }
 
   private void closeGroup() {
@@ -154,6 +174,10 @@ final class GroupCommit<T> implements AutoCloseable {
     synchronized (this) {
       if (underWay > 0 && loop.monotonicMs() - startedMs < LONGEST_BEHIND_MS) {
         loop.schedule(LONGEST_OPEN_MS, this::timeUp);
+        return;
+      }
+      if (!open.items.isEmpty() && spaceLeftMs() > 0) {
+        loop.schedule(spaceLeftMs(), this::timeUp);
         return;
       }
       timerIsSet = false;
@@ -173,7 +197,7 @@ final class GroupCommit<T> implements AutoCloseable {
       group = ready.poll();
       if (group != null) {
         underWay++;
-        startedMs = loop.monotonicMs();
+        startedMs = group.startedMs = loop.monotonicMs();
       }
       more = group != null && (!ready.isEmpty() || !open.items.isEmpty());
       startIsDue = more;
@@ -205,6 +229,7 @@ final class GroupCommit<T> implements AutoCloseable {
   private synchronized boolean settle(Group<T> group, @Nullable Throwable failure) {
     unstoredBytes -= group.bytes;
     underWay--;
+    spacedUntilMs = group.startedMs + spacing.after(loop.monotonicMs() - group.startedMs);
     if (failure != null) {
       lose(group.items.size(), String.valueOf(failure.getMessage()));
     } else if (lost > lostAtLastSuccess) {

@@ -125,6 +125,50 @@ class GroupCommitTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 2", "2, 5", "30, 30"})
+  void groupsThatTakeNoLongerThanTheyMustAreNotSpacedOut(long quickestMs, long usualMs) {
+    var commit = afterGroupsThatTook(quickestMs, usualMs);
+    commit.submit("a", 1, false);
+    scheduler.runFor(1);
+    assertThat(groups).containsExactly(List.of("a"));
+  }
+
+  @Test
+  void afterGroupsThatQueuedTheNextWaitsForCompany() {
+    var commit = afterGroupsThatTook(2, 40);
+    for (String item : List.of("a", "b", "c")) {
+      commit.submit(item, 1, false);
+      scheduler.runFor(50);
+    }
+    assertThat(groups).isEmpty();
+    scheduler.runFor(15);
+    assertThat(groups).containsExactly(List.of("a", "b", "c"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 16"})
+  void butNotIfItIsUrgentOrAmple(boolean urgent, int items) {
+    var commit = afterGroupsThatTook(2, 40);
+    for (int item = 0; item < items; item++) {
+      commit.submit("a", 1, urgent);
+    }
+    scheduler.runFor(1);
+    assertThat(groups).singleElement().satisfies(group -> assertThat(group).hasSize(items));
+  }
+
+  /** Returns just as the last of them has ended. */
+  private GroupCommit<String> afterGroupsThatTook(long firstMs, long usualMs) {
+    var commit = new GroupCommit<String>(loop, this::write, 100);
+    for (int group = 0; group < 20; group++) {
+      commit.submit("earlier", 1);
+      scheduler.runFor(group == 0 ? firstMs : usualMs);
+      sync(group);
+    }
+    groups.clear();
+    return commit;
+  }
+
   private void sync(int group) {
     syncs.get(group).complete(null);
     scheduler.runFor(1);

@@ -1,0 +1,30 @@
+package latchkey.server.audit;
+
+/**
+ * How far apart small groups of records should start. A group costs about the same whatever its
+ * size, so hundreds of servers that each send single records can fill their CPUs and their members'
+ * disks. Groups that keep taking longer than they can have waited in such a queue, and then the
+ * next ones wait to grow. Where nothing queues, nothing waits. For one thread at a time.
+ */
+final class Spacing {
+  static final long LONGEST_MS = 200;
+
+  /** A quiet machine's groups vary by this much. */
+  private static final long NOISE_MS = 3;
+
+  /** No one group counts for more, so that a single stall spaces out few others. */
+  private static final long MOST_COUNTED_MS = 24;
+
+  private static final int MS_PER_MS_QUEUED = 20;
+  private static final int GROUPS_REMEMBERED = 8;
+
+  private long quickestMs = Long.MAX_VALUE;
+  private double queuedMs;
+
+  /** Takes how long a group took, and gives the time from its start to that of the next. */
+  long after(long tookMs) {
+    quickestMs = Math.min(quickestMs, tookMs);
+    queuedMs += (Math.min(tookMs - quickestMs, MOST_COUNTED_MS) - queuedMs) / GROUPS_REMEMBERED;
+    return Math.clamp((long) (MS_PER_MS_QUEUED * (queuedMs - NOISE_MS)), 0, LONGEST_MS);
+  }
+}
