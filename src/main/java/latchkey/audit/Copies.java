@@ -27,11 +27,14 @@ public final class Copies {
   private static final Logger LOG = LoggerFactory.getLogger(Copies.class);
   private static final long ROUND_GAP_MS = 500;
 
+  /** From one round's start to the next while a server's copies are in order. */
+  private static final long CALM_PERIOD_MS = 1000;
+
   /**
-   * The gap while a server has nothing to tell. Two of these fit in a search's patience, and one
+   * The same while it also has nothing to tell. Two of these fit in a search's patience, and one
    * ends a second before members take the server to have gone.
    */
-  private static final long RESTING_GAP_MS = 1500;
+  private static final long RESTING_PERIOD_MS = 1500;
 
   /** Anyone may read metrics, and must not learn from them how long a record was. */
   private static final long ROOM_STEP_BYTES = 1 << 20;
@@ -68,7 +71,8 @@ public final class Copies {
   private final AtomicInteger writing = new AtomicInteger();
   private volatile boolean resting;
   private Loop.Timer nextRound = () -> {};
-  private long roundEndedMs;
+  private long roundBeganMs;
+  private long nextRoundMs;
 
   /**
    * @param machine the same for all the processes that one kernel runs
@@ -224,6 +228,8 @@ public final class Copies {
   }
 
   private void round() {
+    resting = false;
+    roundBeganMs = loop.monotonicMs();
     own.stock()
         .thenComposeAsync(
             stock -> poll(stock.orElse(null)).thenCompose(_ -> look(stock.orElse(null))), loop)
@@ -232,28 +238,35 @@ public final class Copies {
 
   /** The flag is raised first, so that a batch is either seen here or ends the rest. */
   private void endRound() {
-    roundEndedMs = loop.monotonicMs();
+    boolean calm = isCalm();
+    nextRoundMs =
+        Math.max(loop.monotonicMs() + ROUND_GAP_MS, roundBeganMs + (calm ? CALM_PERIOD_MS : 0));
     resting = true;
-    resting = writing.get() == 0 && hasNothingToTell();
-    nextRound = loop.schedule(resting ? RESTING_GAP_MS : ROUND_GAP_MS, this::round);
+    resting = calm && writing.get() == 0 && disclosure.isSettledBy(heldByTwo.plus(expired));
+    roundAt(Math.max(nextRoundMs, roundBeganMs + (resting ? RESTING_PERIOD_MS : 0)));
   }
 
-  private boolean hasNothingToTell() {
+  private boolean isCalm() {
     return self.kind() == Identity.Kind.SERVER
         && watching.has(Feature.QUIET_SERVERS)
         && health.room() != Health.Room.FULL
         && !health.ownDiskIsBad()
-        && members.all.stream().allMatch(Member::answers)
-        && disclosure.isSettledBy(heldByTwo.plus(expired));
+        && own.lastHeld().isPresent()
+        && owed == 0
+        && !disclosure.isLeaving()
+        && members.all.stream().allMatch(Member::answers);
   }
 
   private void endRest() {
     if (resting) {
       resting = false;
       nextRound.cancel();
-      long leftMs = roundEndedMs + ROUND_GAP_MS - loop.monotonicMs();
-      nextRound = loop.schedule(Math.max(0, leftMs), this::round);
+      roundAt(nextRoundMs);
     }
+  }
+
+  private void roundAt(long timeMs) {
+    nextRound = loop.schedule(Math.max(0, timeMs - loop.monotonicMs()), this::round);
   }
 
   /** A member with no records of its own has no need to know the others' stock for their sake. */

@@ -39,9 +39,13 @@ final class Disclosure {
     return own.lastHeld().map(fresh::plus);
   }
 
-  /** Whether the server is staying, and these are all that it knows itself to have kept. */
+  boolean isLeaving() {
+    return leaving;
+  }
+
+  /** Whether these are all that it knows itself to have kept. */
   boolean isSettledBy(Ranges records) {
-    return !leaving && known().filter(records::containsAll).isPresent();
+    return known().filter(records::containsAll).isPresent();
   }
 
   /**

@@ -52,6 +52,9 @@ final class ServerAudit implements Trail, Retention {
   final AuditWriter writer;
   final ClusterSearch search;
 
+  /** For brief questions. It uses connections that are open anyway. */
+  final ClusterSearch inquiry;
+
   private final Channel lane;
   private final Shelf shelf;
   private final Copies copies;
@@ -102,6 +105,7 @@ final class ServerAudit implements Trail, Retention {
                 syslog));
     writer.stampWith(this::nowMs);
     search = new ClusterSearch(node.around.layouts(), AuditLane.open(node, "audit-search"));
+    inquiry = new ClusterSearch(node.around.layouts(), lane);
     AuditMetrics.register(metrics, writer, copies::health, lane.loop());
     exporters =
         node.own(

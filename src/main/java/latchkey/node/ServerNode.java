@@ -122,7 +122,7 @@ public final class ServerNode {
       node.own(DevicePorts.open(devicePorts(), broker, requests));
     }
     BrokerMetrics.register(metrics, broker, audit, region);
-    MemberMetrics.register(metrics, broker, log.search, node.loop, region);
+    MemberMetrics.register(metrics, broker, log.inquiry, node.loop, region);
     log.readOldFiles();
     node.own(
         ApiServer.start(

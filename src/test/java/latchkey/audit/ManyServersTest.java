@@ -78,6 +78,30 @@ class ManyServersTest {
     assertThat(region.members).allMatch(it -> it.segments.files().size() <= segments);
   }
 
+  @Test
+  void anIdleServerComparesLessOftenAndSpeaksSoonOnceItWrites() {
+    var polls = new ArrayList<Unshared>();
+    region.tap =
+        (request, _) -> {
+          if (AuditRequest.decode(request) instanceof AuditRequest.Compare compare) {
+            compare.unshared().ifPresent(polls::add);
+          }
+        };
+    for (int spell = 0; spell < 40; spell++) {
+      region.scheduler.runFor(5000 + 37L * spell);
+      polls.clear();
+      region.settle(region.write(false));
+      region.scheduler.runFor(1050);
+      assertThat(polls).hasSizeBetween(3, 6);
+    }
+    region.scheduler.runFor(5000);
+    polls.clear();
+
+    region.scheduler.runFor(30_000);
+
+    assertThat(polls).hasSizeBetween(3 * 19, 3 * 21);
+  }
+
   private Stored recordOf(String server) {
     return Records.of(server, "run", 1, region.scheduler.wallMs(), Records.command("bob", "r2"));
   }

@@ -50,6 +50,30 @@ class StallsTest {
     assertThat(earliestMs(0)).isEqualTo(1000);
   }
 
+  @Test
+  void aTimeWithNoConnectionsIsNoStall() {
+    nowMs += 60_000;
+    stalls.resume();
+    stalls.accepted(() -> 4);
+
+    assertThat(earliestMs(4)).isEqualTo(nowMs);
+    assertThat(stalls.anySince(nowMs * MS)).isFalse();
+  }
+
+  @Test
+  void butAnyConnectionThatWaitedInItShowsOne() {
+    nowMs += 60_000;
+    stalls.resume();
+    stalls.accepted(() -> 4);
+    run(2);
+    stalls.accepted(() -> 2000);
+
+    long cameMs = nowMs - 2000;
+    assertThat(earliestMs(2000)).isEqualTo(cameMs);
+    run(5);
+    assertThat(stalls.anySince(cameMs * MS)).isTrue();
+  }
+
   private void run(int ticks) {
     for (int i = 0; i < ticks; i++) {
       nowMs += Stalls.TICK_MS;
