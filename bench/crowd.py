@@ -24,7 +24,7 @@ import logins
 ROOT = Path(__file__).resolve().parent.parent
 MARKS = 1_000_000
 START_LIMIT_S = 180
-SIGN_IN_S = 20
+SIGN_IN_S = 25
 WARM_UP_S = 20
 SETTLE_S = 5
 
@@ -78,7 +78,7 @@ class Crowd:
         return [Path("/proc", str(json.loads(file.read_text())["number"])) for file in files]
 
     def start(self) -> None:
-        """A lab gives its servers a crowd's flags only when it is large, so they are put in here."""
+        """The servers get a crowd's flags, however few they are."""
         fleet = "--devices 45000 --engineers 7000 --jobs 1200".split()
         self.lab("up", "--servers", f"{len(self.servers)},1,1", *fleet)
         files = self.options.checkout / "src/main/resources/jvm"
@@ -89,7 +89,7 @@ class Crowd:
         file = self.folder / "control" / "plan.json"
         plan = json.loads(file.read_text())
         for launch in (plan["processes"][server] for server in self.servers):
-            words = [word for word in launch["command"] if word not in usual]
+            words = [word for word in launch["command"] if word not in usual + crowded]
             at = words.index("-cp")
             launch["command"] = words[:at] + crowded + self.options.flags.split() + words[at:]
         file.write_text(json.dumps(plan))
@@ -129,6 +129,7 @@ class Crowd:
             "region_share": [0.98, 0.01, 0.01],
             "sessions_per_s": len(self.servers) / 0.98,
             "code_sign_ins_per_s": 0,
+            "device_skew": 0,
             "revocations_per_s": 0,
         }
         file, history = self.folder / "workload.json", self.folder / "load.history"

@@ -48,6 +48,11 @@ public record ClusterFolder(Path dir) {
     return of(processId).resolve("config.yaml");
   }
 
+  /** How many servers the topology puts on a server's host. The launcher picks flags by it. */
+  Path serversOnHost(String processId) {
+    return of(processId).resolve("servers-on-host");
+  }
+
   public Path dataDir(String processId) {
     return of(processId).resolve(DATA);
   }

@@ -1,6 +1,7 @@
 package latchkey.config;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +84,9 @@ public final class Issuer {
     keys.add(keyring);
     Map<String, Object> config = ProcessConfig.document(topology, charter, server.identity());
     config.putAll(ServerConfig.document(server, topology.serverOptions()));
+    long onHost =
+        topology.servers().stream().filter(it -> it.api().host().equals(hosts.getFirst())).count();
+    Files.writeString(out.serversOnHost(id), onHost + "\n");
     DurableFile.replace(out.config(id), Yaml.format(config));
   }
 

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes everything that a new lab needs on disk, as {@code init} would, and launches nothing. */
 final class Planner {
-  /** With the usual flags, servers that share a core take half as long again to start. */
-  private static final int CROWD = 60;
+  /** More servers than this are a crowd if they outnumber the CPUs, as in the launcher. */
+  private static final int FEW_SERVERS = 12;
 
   private Planner() {}
 
@@ -104,7 +104,7 @@ final class Planner {
    */
   private static int cpusOf(Identity process, List<Identity> cluster) {
     if (process.kind() != Kind.SERVER) {
-      return cpusEach(cluster.size());
+      return cpusEach(cluster.size() - (isCrowd(cluster) ? serversIn(cluster) - FEW_SERVERS : 0));
     }
     long servers =
         cluster.stream()
@@ -115,10 +115,18 @@ final class Planner {
             cpusEach(cluster.size()), Runtime.getRuntime().availableProcessors() / (2 * servers));
   }
 
+  private static boolean isCrowd(List<Identity> cluster) {
+    return serversIn(cluster) > Math.max(FEW_SERVERS, Runtime.getRuntime().availableProcessors());
+  }
+
+  private static int serversIn(List<Identity> cluster) {
+    return (int) cluster.stream().filter(it -> it.kind() == Kind.SERVER).count();
+  }
+
   private static Plan.Launch launch(
       Identity process, LabFolder lab, LabOptions options, List<Identity> cluster)
       throws IOException {
-    String server = cluster.size() > CROWD ? "crowded" : "server";
+    String server = isCrowd(cluster) ? "crowded" : "server";
     String usual = process.kind() == Kind.SERVER ? server : "member";
     String flags = options.isBrief() ? "command" : usual;
     Cache cache = process.kind() == Kind.SERVER ? Cache.SERVER : Cache.GENERAL;
