@@ -51,6 +51,9 @@ final class ServerAudit implements Trail, Retention {
   final AuditWriter writer;
   final ClusterSearch search;
 
+  /** For brief questions. It uses connections that are open anyway. */
+  final ClusterSearch inquiry;
+
   private final Channel lane;
   private final Shelf shelf;
   private final Copies copies;
@@ -103,6 +106,7 @@ final class ServerAudit implements Trail, Retention {
     writer.stampWith(this::nowMs);
     search =
         new ClusterSearch(node.around.layouts(), AuditLane.openForSearches(node, "audit-search"));
+    inquiry = new ClusterSearch(node.around.layouts(), lane);
     AuditMetrics.register(metrics, writer, copies::health, lane.loop());
     exporters =
         node.own(

@@ -132,7 +132,7 @@ public final class ServerNode {
     }
     BrokerMetrics.register(metrics, broker, audit, region);
     var upkeeps = new UpkeepMetrics(metrics, node.id(), upkeep);
-    MemberMetrics.register(metrics, broker, log.search, upkeeps, node.loop, region);
+    MemberMetrics.register(metrics, broker, log.inquiry, upkeeps, node.loop, region);
     log.readOldFiles();
     node.own(
         ApiServer.start(
