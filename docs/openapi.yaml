@@ -1033,7 +1033,18 @@ components:
       properties:
         records: {type: array, items: {$ref: "#/components/schemas/AuditRecord"}}
         unanswered: {type: array, items: {type: string}, description: "Regions whose records are missing, in whole or in part."}
+        gaps:
+          type: array
+          description: On the first page, the periods of which a region has lost records. That region is also unanswered.
+          items: {$ref: "#/components/schemas/Gap"}
         next: {type: string, description: "Present if there may be more, even on an empty page."}
+    Gap:
+      type: object
+      required: [region, until]
+      properties:
+        region: {type: string}
+        since: {type: string, format: date-time, description: Absent if it is not known when the period began.}
+        until: {type: string, format: date-time}
     StatusReply:
       type: object
       required: [state, mark_index, confirmation_age_ms]
@@ -1083,6 +1094,10 @@ components:
         slowest_sync_ms: {type: integer, description: Of a member's writes to its log in the last 5 s.}
         copies: {$ref: "#/components/schemas/Copies"}
         exports: {type: array, items: {$ref: "#/components/schemas/Export"}}
+        warnings:
+          type: array
+          items: {type: string}
+          description: "What the process still works in spite of: names that do not resolve, or a certificate that expires within 21 days."
     Copies:
       type: object
       description: A store member's copies of the audit log.

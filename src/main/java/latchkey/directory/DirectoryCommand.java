@@ -1,6 +1,7 @@
 package latchkey.directory;
 
 import java.util.List;
+import java.util.Optional;
 import latchkey.model.Account;
 import latchkey.model.Growth;
 import latchkey.model.Subject;
@@ -41,6 +42,11 @@ sealed interface DirectoryCommand {
   /** Adds this admin if no other can sign in. Gives {@link Saved}. */
   @Since(5)
   record Rescue(Account admin) implements DirectoryCommand {}
+
+  /** A server reports to the {@link ServerRegister}. */
+  @Since(5)
+  record Enlist(String server, String region, long startedMs, Optional<ListedServer.Kept> last)
+      implements DirectoryCommand {}
 
   /**
    * As {@link Raise}, and retires these plain names. Should the directory have moved on from the

@@ -97,6 +97,16 @@ sealed interface DirectoryRequest {
   @Since(3)
   record Advance(Growth growth) implements DirectoryRequest {}
 
+  /** From a server, about itself. Gives {@link latchkey.consensus.Done}. */
+  @Since(5)
+  record Enlist(long startedMs, Optional<ListedServer.Kept> last) implements DirectoryRequest {}
+
+  /** Gives {@link Servers}, each with its runs of these times. Any member answers. */
+  @Since(5)
+  record ListServers(long fromMs, long untilMs) implements DirectoryRequest {}
+
+  record Servers(List<ListedServer> all) {}
+
   /**
    * As {@link Raise}, from a level that counts shells.
    *

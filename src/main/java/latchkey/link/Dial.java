@@ -1,5 +1,6 @@
 package latchkey.link;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.Bootstrap;
@@ -35,15 +36,16 @@ final class Dial {
   private static final long LONGEST_GAP_MS = 8000;
 
   private final Credentials credentials;
-  private final String processId;
+  private final AddressBook book;
+  private final Destination to;
   private final InetSocketAddress address;
-  private final Lane lane;
   private final Consumer<Identity> onReached;
   private final CompletableFuture<Channel> result = new CompletableFuture<>();
 
   /** The first is the one that is kept: the last to be heard from, or else the oldest. */
   private final List<Channel> attempts = new ArrayList<>();
 
+  private CompletableFuture<?> finding = CompletableFuture.completedFuture(null);
   private boolean heardLately;
   private long elapsedMs;
   private long gapMs = RETRY_MS;
@@ -52,24 +54,24 @@ final class Dial {
 
   private Dial(
       Credentials credentials,
-      String processId,
+      AddressBook book,
+      Destination to,
       InetSocketAddress address,
-      Lane lane,
       Consumer<Identity> onReached) {
     this.credentials = credentials;
-    this.processId = processId;
+    this.book = book;
+    this.to = to;
     this.address = address;
-    this.lane = lane;
     this.onReached = onReached;
   }
 
   static Dial start(
       Credentials credentials,
-      String processId,
+      AddressBook book,
+      Destination to,
       InetSocketAddress address,
-      Lane lane,
       Consumer<Identity> onReached) {
-    var dial = new Dial(credentials, processId, address, lane, onReached);
+    var dial = new Dial(credentials, book, to, address, onReached);
     dial.result.whenCompleteAsync((_, _) -> dial.keepOnly(0), Transport.BACKGROUND);
     Transport.BACKGROUND.execute(dial::tick);
     return dial;
@@ -134,15 +136,9 @@ final class Dial {
     }
   }
 
-  /** A name is looked up for each attempt, on a thread of its own because the look-up blocks. */
   private void resolveAndAttempt() {
-    if (address.isUnresolved()) {
-      CompletableFuture.supplyAsync(
-              () -> new InetSocketAddress(address.getHostString(), address.getPort()),
-              Thread::startVirtualThread)
-          .thenAcceptAsync(this::attempt, Transport.BACKGROUND);
-    } else {
-      attempt(address);
+    if (finding.isDone()) {
+      finding = book.find(address).thenAcceptAsync(this::attempt, Transport.BACKGROUND);
     }
   }
 
@@ -165,13 +161,24 @@ final class Dial {
     connecting.addListener(
         connected -> {
           if (connected.isSuccess()) {
-            Transport.dialled(processId, channel);
-            var tls = credentials.dialling(channel, lane);
+            Transport.dialled(to.firstHop(), channel);
+            if (to.carrier() != null) {
+              enterTunnel(channel);
+            }
+            var tls = credentials.dialling(channel, to.lane());
             channel.pipeline().addLast(tls, new Frame.Decoder(), new Welcome(tls));
           } else {
             fail(channel, connected.cause());
           }
         });
+  }
+
+  /** Nothing is waited for, and only what comes out of the tunnel counts as progress. */
+  private void enterTunnel(Channel channel) {
+    String progress = channel.pipeline().context(Progress.class).name();
+    channel.pipeline().addBefore(progress, null, credentials.dialling(channel, Lane.TUNNEL));
+    var target = new Frame(Frame.Type.REQUEST, 0, to.processId().getBytes(UTF_8));
+    channel.writeAndFlush(target.encode(channel.alloc()));
   }
 
   private void fail(Channel channel, Throwable cause) {
@@ -204,7 +211,7 @@ final class Dial {
     protected void channelRead0(ChannelHandlerContext context, Frame frame)
         throws IOException, GeneralSecurityException {
       Identity reached = Credentials.peer(tls.engine());
-      if (!reached.id().equals(processId)) {
+      if (!reached.id().equals(to.processId())) {
         throw new IOException(address + " is " + reached.id());
       }
       if (frame.type() != Frame.Type.WELCOME) {

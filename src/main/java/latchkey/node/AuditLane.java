@@ -4,6 +4,8 @@ import java.util.function.LongSupplier;
 import latchkey.audit.Channel;
 import latchkey.audit.Copies;
 import latchkey.audit.Holder;
+import latchkey.consensus.Detours;
+import latchkey.link.Link;
 import latchkey.link.NettyLoop;
 import latchkey.link.TlsLink;
 import latchkey.linux.Boot;
@@ -17,8 +19,15 @@ final class AuditLane {
 
   static Channel open(Node node, String name) {
     NettyLoop loop = node.own(new NettyLoop(name));
-    TlsLink link = node.own(new TlsLink(loop, node.credentials, node::addressOf));
+    TlsLink link = node.own(new TlsLink(loop, node.credentials, node.book, node::addressOf));
     return new Channel(loop, link, node.around.level()::get);
+  }
+
+  /** The same for reading from every region. */
+  static Channel openForSearches(Node node, String name) {
+    Channel direct = open(node, name);
+    Link link = Detours.forReads(node.around.on(direct.loop(), direct.link()));
+    return new Channel(direct.loop(), link, direct.level());
   }
 
   /** Not started yet. */

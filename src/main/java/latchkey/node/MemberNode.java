@@ -138,6 +138,7 @@ public final class MemberNode {
                 options,
                 node.loop,
                 node.credentials,
+                node.book,
                 node.addresses,
                 listener,
                 record,
@@ -146,8 +147,9 @@ public final class MemberNode {
     audit.followTime(log::nowMs);
     if (node.config.identity().kind() == Identity.Kind.STORE) {
       audit.holdCopies(listener, () -> node.id().equals(log.leader()));
+      listener.carry(node.book, node::addressOf);
     }
-    listener.bind(listen.resolve());
+    listener.bind(node.resolve(listen));
     listener.serve(node.loop, logic.apply(log, audit));
     node.loop.every(WAIT_REPORT_MS, () -> reportWait(node, log));
     node.runUntilStopped("link " + listen);

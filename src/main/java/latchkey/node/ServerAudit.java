@@ -29,7 +29,6 @@ import latchkey.audit.disk.Retention;
 import latchkey.audit.disk.Shelf;
 import latchkey.audit.disk.Space;
 import latchkey.audit.disk.Zstandard;
-import latchkey.config.Endpoint;
 import latchkey.config.ServerOptions;
 import latchkey.consensus.GroupTime;
 import latchkey.export.Exporters;
@@ -52,6 +51,9 @@ final class ServerAudit implements Trail, Retention {
   final AuditWriter writer;
   final ClusterSearch search;
 
+  /** For brief questions. It uses connections that are open anyway. */
+  final ClusterSearch inquiry;
+
   private final Channel lane;
   private final Shelf shelf;
   private final Copies copies;
@@ -62,6 +64,7 @@ final class ServerAudit implements Trail, Retention {
   private final Exporters exporters;
   private volatile BooleanSupplier levelIsCurrent = () -> false;
   private volatile LongSupplier groupTimeMs = () -> 0;
+  private volatile Extent lastKept = Extent.EMPTY;
   private volatile Supplier<View> view = () -> View.EMPTY;
 
   ServerAudit(Node node, ServerOptions options, PrometheusRegistry metrics) throws IOException {
@@ -88,7 +91,7 @@ final class ServerAudit implements Trail, Retention {
     Channel keeping = AuditLane.open(node, "audit-copies");
     copies = AuditLane.copies(node, () -> groupTimeMs.getAsLong(), keeping, lane, shelf, false);
     node.own(() -> copies.leave().completeOnTimeout(null, LEAVE_PATIENCE_MS, MILLISECONDS).join());
-    var collector = options.syslog().map(Endpoint::resolve).orElse(null);
+    var collector = options.syslog().map(node::resolve).orElse(null);
     Syslog syslog = collector == null ? null : new Syslog(collector, node.id());
     var platforms = Platforms.in(() -> view.get());
     writer =
@@ -101,7 +104,9 @@ final class ServerAudit implements Trail, Retention {
                 () -> copies.health().room(),
                 syslog));
     writer.stampWith(this::nowMs);
-    search = new ClusterSearch(node.around.layouts(), AuditLane.open(node, "audit-search"));
+    search =
+        new ClusterSearch(node.around.layouts(), AuditLane.openForSearches(node, "audit-search"));
+    inquiry = new ClusterSearch(node.around.layouts(), lane);
     AuditMetrics.register(metrics, writer, copies::health, lane.loop());
     exporters =
         node.own(
@@ -131,6 +136,11 @@ final class ServerAudit implements Trail, Retention {
   /** For any thread. */
   ServerNote note() {
     return new ServerNote(Release.NAME, copies.health().ownDiskIsBad(), exporters.lags());
+  }
+
+  /** For any thread. The newest batch that two machines have. */
+  Extent lastKept() {
+    return lastKept;
   }
 
   /** A log that does all the work of writing, but keeps nothing. */
@@ -202,6 +212,7 @@ final class ServerAudit implements Trail, Retention {
 
   private CompletableFuture<Void> keep(Batch batch, boolean vital) {
     CompletableFuture<Void> kept = copies.keep(batch, vital);
+    kept.thenRun(() -> lastKept = batch.extent());
     return recordsExpire ? kept.thenCompose(_ -> clock.vouchFor(batch.extent())) : kept;
   }
 

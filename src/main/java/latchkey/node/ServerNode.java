@@ -11,13 +11,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
-import latchkey.config.Endpoint;
+import java.util.function.Supplier;
 import latchkey.config.ProcessConfig;
 import latchkey.config.ServerConfig;
 import latchkey.config.ServerOptions;
 import latchkey.directory.DirectoryClient;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
+import latchkey.link.CertifiedKey;
+import latchkey.link.Expiry;
+import latchkey.link.Upkeep;
 import latchkey.linux.CpuWait;
 import latchkey.linux.CrowdShare;
 import latchkey.linux.Linux;
@@ -38,6 +41,7 @@ import latchkey.server.metrics.BrokerMetrics;
 import latchkey.server.metrics.CountingAudit;
 import latchkey.server.metrics.MemberMetrics;
 import latchkey.server.metrics.RequestMetrics;
+import latchkey.server.metrics.UpkeepMetrics;
 import latchkey.server.snapshot.Folder;
 import latchkey.server.snapshot.Rewrites;
 import latchkey.server.snapshot.Seal;
@@ -104,7 +108,12 @@ public final class ServerNode {
     Broker broker =
         Broker.start(node.around, keyring, audit, restoreMirror(), hashing(), () -> portsOpen);
     log.start(broker::view, broker::timeMs, () -> broker.status().standing().serves());
-    broker.report(log::note);
+    CertifiedKey apiKey = node.config.keys().api();
+    var apiExpiry = Expiry.of("API", apiKey.chain());
+    node.warnOf(apiExpiry);
+    Supplier<Upkeep> upkeep = () -> node.around.link().upkeep().orElseThrow().and(apiExpiry);
+    broker.report(() -> log.note().with(upkeep.get()));
+    broker.servers().follow(log::lastKept);
     String region = node.config.identity().region();
     passOnIfStalled(turn, broker);
     var requests = new RequestMetrics(metrics);
@@ -122,12 +131,13 @@ public final class ServerNode {
       node.own(DevicePorts.open(devicePorts(), broker, requests));
     }
     BrokerMetrics.register(metrics, broker, audit, region);
-    MemberMetrics.register(metrics, broker, log.search, node.loop, region);
+    var upkeeps = new UpkeepMetrics(metrics, node.id(), upkeep);
+    MemberMetrics.register(metrics, broker, log.inquiry, upkeeps, node.loop, region);
     log.readOldFiles();
     node.own(
         ApiServer.start(
-            config.api().resolve(),
-            node.config.keys().api(),
+            node.resolve(config.api()),
+            apiKey,
             broker,
             log.search,
             node.config.cluster(),
@@ -144,7 +154,8 @@ public final class ServerNode {
     if (CROWDED) {
       Priority.lowerCompilersAndHandshakes();
     }
-    node.own(Disconnector.start(broker, node.id(), region, config.radius().resolve().getAddress()));
+    node.own(
+        Disconnector.start(broker, node.id(), region, node.resolve(config.radius()).getAddress()));
     node.runUntilStopped(
         "API " + config.api() + ", TACACS+ " + config.tacacs() + ", RADIUS " + config.radius());
   }
@@ -210,9 +221,9 @@ public final class ServerNode {
         sender ->
             options.proxySenders().stream().anyMatch(listed -> listed.contains(Prefix.of(sender)));
     return new DevicePorts.Options(
-        config.tacacs().resolve(),
-        config.radius().resolve(),
-        config.radiusAccounting().map(Endpoint::resolve).orElse(null),
+        node.resolve(config.tacacs()),
+        node.resolve(config.radius()),
+        config.radiusAccounting().map(node::resolve).orElse(null),
         isBalancer,
         options.threads() > 0 ? options.threads() : Math.min(CPUS, MOST_DEVICE_THREADS));
   }

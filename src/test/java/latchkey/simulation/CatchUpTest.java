@@ -24,24 +24,22 @@ import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
-import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A region that is behind denies no good command (P10, P11). */
 class CatchUpTest {
   @Test
   void aLongCatchUpDeniesNoGoodCommand() {
-    assertCatchUpDeniesNothing(0);
+    assertCatchUpDeniesNothing(1, 0);
   }
 
-  @Test
-  @KnownIssue
-  void norDoesOneOnSlowDisks() {
-    assertCatchUpDeniesNothing(400);
+  @InWorlds
+  void norDoesOneOnSlowDisks(long seed) {
+    assertCatchUpDeniesNothing(seed, 400);
   }
 
-  private static void assertCatchUpDeniesNothing(long syncMs) {
-    var world = World.threeRegions(1);
+  private static void assertCatchUpDeniesNothing(long seed, long syncMs) {
+    var world = World.threeRegions(seed);
     Client west = world.region(WEST);
     Shell shell = west.logIn(MONITOR, ROUTER);
     world.cutOff(WEST);

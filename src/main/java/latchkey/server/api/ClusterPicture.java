@@ -13,6 +13,7 @@ import latchkey.api.LevelReply;
 import latchkey.audit.Health;
 import latchkey.audit.Holding;
 import latchkey.consensus.MemberStatus;
+import latchkey.link.Upkeep;
 import latchkey.model.Layout;
 import latchkey.model.Settings;
 import latchkey.server.ConfirmationAge;
@@ -31,7 +32,12 @@ import org.jspecify.annotations.Nullable;
  * @param holders the store members that reported on their copies of the audit log
  */
 record ClusterPicture(
-    Layout layout, Settings settings, int level, Survey survey, Map<String, Holding> holders) {
+    Layout layout,
+    Settings settings,
+    int level,
+    Survey survey,
+    Map<String, Holding> holders,
+    long nowMs) {
   private static final String UNREACHABLE = "unreachable";
   private static final String BAD_DISK = "its audit disk is full, failing or slow";
   private static final String NO_COPIES =
@@ -80,7 +86,7 @@ record ClusterPicture(
   private Node member(String id, String role) {
     MemberStatus status = survey.members().get(id);
     if (status == null) {
-      return new Node(id, role, UNREACHABLE, null, null, null, null, null, null, null);
+      return new Node(id, role, UNREACHABLE, null, null, null, null, null, null, null, null);
     }
     Holding holding = holders.get(id);
     boolean silent = holding == null && role.equals("store") && Feature.AUDIT_COPIES.isOnAt(level);
@@ -96,7 +102,8 @@ record ClusterPicture(
         holding == null || !Feature.AUDIT_REPORTS.isOnAt(level)
             ? null
             : new ClusterReply.Copies(holding.owed(), holding.refilling()),
-        null);
+        null,
+        warnings(status.upkeep()));
   }
 
   private Node server(RegionReport.Server server, String region) {
@@ -120,7 +127,12 @@ record ClusterPicture(
         note.map(ServerNote::exports)
             .filter(all -> !all.isEmpty())
             .map(all -> all.stream().map(it -> new Export(it.sink(), it.lagMs())).toList())
-            .orElse(null));
+            .orElse(null),
+        warnings(note.flatMap(ServerNote::upkeep)));
+  }
+
+  private @Nullable List<String> warnings(Optional<Upkeep> upkeep) {
+    return upkeep.map(it -> it.warnings(nowMs)).filter(all -> !all.isEmpty()).orElse(null);
   }
 
   private boolean leads(String member) {
