@@ -3,19 +3,20 @@ package latchkey.store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
+import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Fate;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.LocalLocks;
-import latchkey.model.Marks;
 import latchkey.model.Minted;
 import latchkey.model.Place;
 import latchkey.model.Platform;
+import latchkey.model.Prefix;
 import latchkey.model.RadiusSession;
 import latchkey.model.Refusal;
-import latchkey.model.Subject;
+import latchkey.store.logins.EntryTable;
 import latchkey.store.logins.Judge;
 import latchkey.store.logins.LineLog;
 import latchkey.store.logins.Note;
@@ -28,7 +29,7 @@ import latchkey.store.tables.Lists;
 
 /** The rows that a listing shows for one entry. Where it is unsure, it shows too much. */
 record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, int region) {
-  List<UnnamedRow> of(Note note) {
+  List<UnnamedRow> of(Note note, EntryTable table) {
     Line line = note.line();
     Place place = estate().lastPlaceOf(line.device());
     Platform platform = place == null ? Platform.JUNOS : place.platform();
@@ -41,12 +42,10 @@ record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, int region) {
         || (query.onlyUnstoppable() && !(revoked && (unasked || platform.checksAreAdvice())))) {
       return List.of();
     }
-    Marks marks = judge.view().marks();
-    // Only under a lock is it sure that a request for all of the user's shells ends no good one.
-    boolean locked =
-        locks.against(line) != null
-            || marks.lockOn(Subject.device(line.device())) != 0
-            || (!line.user().isEmpty() && marks.lockOn(Subject.principal(line.user())) != 0);
+    boolean alone =
+        Stream.of(true, false)
+            .flatMap(radius -> table.linesOf(line.device(), line.user(), radius).stream())
+            .allMatch(log -> goodRowsOf(log).isEmpty());
     return List.of(
         new UnnamedRow(
             Note.lineOf(line.device(), line.user(), false),
@@ -56,18 +55,14 @@ record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, int region) {
             unasked,
             Seen.inRegion(region, judge.nowMs(), revoked, 0),
             whereIs(line, note.sinceIndex()),
-            locked,
+            revoked && alone,
             List.of()));
   }
 
   /** Each is a {@link LoginPage.Listed} or an {@link UnnamedRow}. */
   List<Record> of(LineLog log) {
     Line line = log.line();
-    Predicate<Row> hit = row -> judge.isHit(log, row) || isHitOtherwise(line, row.terms().index());
-    List<Row> good =
-        Lists.keeping(
-            log.rows(),
-            row -> (row.listed() || (log.open() == 0 && judge.isLive(log, row))) && !hit.test(row));
+    List<Row> good = goodRowsOf(log);
     // Once a record is renamed or moved, its box's later logins are on other lines.
     boolean allHit = good.isEmpty() && !hasANewerRecord(log);
     boolean denied = line.kind() == LineKind.UNASKED ? allHit : judge.isBarred(log);
@@ -79,19 +74,54 @@ record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, int region) {
             log.fingerprint());
     var rows = new ArrayList<Record>();
     for (Row row : log.rows()) {
-      boolean revoked = hit.test(row) || judge.mayBeHit(log, row);
+      boolean revoked = isHit(log, row) || judge.mayBeHit(log, row);
       boolean shown = row.listed() || (query.toDisconnect() && allHit && row.isNamed());
       if (!shown || (query.onlyUnstoppable() && !revoked)) {
         continue;
       }
       boolean barred =
           denied || (line.kind() != LineKind.UNASKED && judge.fate(log, row) == Fate.RETIRED);
-      rows.add(
-          row.isNamed()
-              ? named(log, row, revoked, barred, good, seen)
-              : unnamed(log, row, revoked, allHit, seen));
+      if (!row.isNamed()) {
+        rows.add(unnamed(log, row, revoked, allHit, seen));
+      } else if (query.toDisconnect()) {
+        rows.addAll(toEachBox(named(log, row, revoked, barred, good, seen), log, row));
+      } else {
+        rows.add(named(log, row, revoked, barred, good, seen));
+      }
     }
     return rows;
+  }
+
+  /**
+   * The inventory cannot tell whether a box went to a new address with its record. And under
+   * another record it may have good sessions on this port, which a request must then be able to
+   * spare.
+   */
+  private List<LoginPage.Listed> toEachBox(LoginPage.Listed listed, LineLog log, Row row) {
+    Line line = log.line();
+    long index = row.terms().index();
+    boolean sparesOthers =
+        !listed.login().task().isEmpty()
+            || isHitOtherwise(line, index)
+            || judge.hitsEveryLoginUpTo(line, index);
+    String former = listed.where().formerAddress();
+    Device holder = former.isEmpty() ? null : estate().deviceAt(Prefix.parse(former));
+    if (sparesOthers && row.listed() && holder != null && !holder.name().equals(line.device())) {
+      return List.of(listed, listed.besideGoodLoginsOn(holder.name()));
+    }
+    return sparesOthers || !hasANewerRecord(log) ? List.of(listed) : List.of();
+  }
+
+  /** A line that seems stopped may have a session of any live login. */
+  private List<Row> goodRowsOf(LineLog log) {
+    boolean stopped = log.open() == 0;
+    return Lists.keeping(
+        log.rows(),
+        row -> (row.listed() || (stopped && judge.isLive(log, row))) && !isHit(log, row));
+  }
+
+  private boolean isHit(LineLog log, Row row) {
+    return judge.isHit(log, row) || isHitOtherwise(log.line(), row.terms().index());
   }
 
   private LoginPage.Listed named(

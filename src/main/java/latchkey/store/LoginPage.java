@@ -36,7 +36,23 @@ public record LoginPage(
       @Since(2) Seen seen,
       @Since(3) Whereabouts where,
       @Since(4) List<String> otherTasks,
-      @Since(4) long newestGoodMint) {}
+      @Since(4) long newestGoodMint) {
+    Listed besideGoodLoginsOn(String device) {
+      var there =
+          new Login(
+              login.number(),
+              login.line().onDevice(device),
+              login.token(),
+              0,
+              login.openedAtMs(),
+              login.expiresAtMs(),
+              false,
+              login.task(),
+              "");
+      return new Listed(
+          there, revoked, Optional.empty(), shells, seen, where, otherTasks, newestGoodMint);
+    }
+  }
 
   /** With only the rows of these lines. */
   public LoginPage keeping(Predicate<Line> wanted) {

@@ -70,7 +70,7 @@ final class NamedLines implements Lines, Lines.Freight {
 
   @Override
   public LoginPage page(StoreRequest.ListLogins request, long nowMs) {
-    return new NamedListing(home, book.judge(nowMs), request).page(book.table(), loss);
+    return new NamedListing(home, book.table(), book.judge(nowMs), request).page(loss);
   }
 
   @Override

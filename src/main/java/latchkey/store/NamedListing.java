@@ -22,6 +22,7 @@ final class NamedListing {
   private static final int PLACE_BITS = 16;
 
   private final Home home;
+  private final EntryTable table;
   private final Judge judge;
   private final Estate estate;
   private final StoreRequest.ListLogins request;
@@ -30,7 +31,8 @@ final class NamedListing {
   private final List<LoginPage.Listed> named = new ArrayList<>();
   private final List<UnnamedRow> unnamed = new ArrayList<>();
 
-  NamedListing(Home home, Judge judge, StoreRequest.ListLogins request) {
+  NamedListing(Home home, EntryTable table, Judge judge, StoreRequest.ListLogins request) {
+    this.table = table;
     this.home = home;
     this.judge = judge;
     this.request = request;
@@ -40,12 +42,12 @@ final class NamedListing {
   }
 
   /** Call it once. */
-  LoginPage page(EntryTable table, Loss loss) {
+  LoginPage page(Loss loss) {
     long first = request.after() >> PLACE_BITS;
     if (request.after() == 0) {
-      addLostShells(table, loss);
+      addLostShells(loss);
     }
-    EntryTable.Scan scan = scan(table, Math.max(0, first - 1));
+    EntryTable.Scan scan = scan(Math.max(0, first - 1));
     for (EntryTable.Shelved it : scan.found()) {
       int from = it.number() == first ? (int) (request.after() % (1 << PLACE_BITS)) : 0;
       int unlisted = isWanted(it.entry().line()) ? add(it.entry(), from) : Lists.NOWHERE;
@@ -58,7 +60,7 @@ final class NamedListing {
   }
 
   /** A device that has had another name or address may have lines under another record. */
-  private EntryTable.Scan scan(EntryTable table, long after) {
+  private EntryTable.Scan scan(long after) {
     return query.device().isEmpty() || estate.lineages().of(query.device()) != null
         ? table.after(after, WEIGHT_PER_SCAN, this::mayBeWanted)
         : table.after(after, query.device(), WEIGHT_PER_SCAN, this::mayBeWanted);
@@ -89,7 +91,7 @@ final class NamedListing {
     List<?> all =
         switch (entry) {
           case LineLog log -> rows.of(judge.afterCloses(log));
-          case Note note -> rows.of(note);
+          case Note note -> rows.of(note, table);
           default -> List.of();
         };
     for (int at = from; at < all.size(); at++) {
@@ -106,7 +108,7 @@ final class NamedListing {
   }
 
   /** A loss left notes only for the devices that the shard still knew of. */
-  private void addLostShells(EntryTable table, Loss loss) {
+  private void addLostShells(Loss loss) {
     Line anybodys = Note.lineOf(query.device(), "", false);
     if (loss.block() != 0
         && home.device(query.device()) != null

@@ -15,11 +15,13 @@ import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.Grant;
+import latchkey.model.LineKind;
 import latchkey.model.Place;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
 import latchkey.model.Refusal;
 import latchkey.model.Role;
+import latchkey.model.Subject;
 import latchkey.store.Traffic.Box;
 import latchkey.store.Traffic.Server;
 import latchkey.store.Traffic.Shell;
@@ -65,6 +67,7 @@ final class EditStory {
   private final Map<Box, Long> touchedAt = new HashMap<>();
 
   private View beforeTheEdit = View.EMPTY;
+  private long foundedAt;
   private int users;
   private int ports;
 
@@ -90,6 +93,7 @@ final class EditStory {
     shards.publish(new Delta.Raised(level));
     shards.publish(new Delta.Edited(population));
     edit(first);
+    foundedAt = shards.directory.index();
     int budget = traffic.rememberedShells;
     traffic.rememberedShells = 1;
     stealShells();
@@ -111,7 +115,7 @@ final class EditStory {
     }
     edit(edit);
     if (fault.is(Fault.Kind.UPGRADE, at)) {
-      shards.publish(new Delta.Raised(Shard.COUNTING));
+      shards.publish(upgrade());
     }
     if (fault.is(Fault.Kind.SNAPSHOT, at)) {
       shards.restartFromSnapshots();
@@ -127,6 +131,19 @@ final class EditStory {
       shards.restartFromSnapshots();
     }
     check();
+  }
+
+  private Delta upgrade() {
+    int level = shards.directory.level() + 1;
+    List<Subject> barred =
+        traffic.shells.stream()
+            .filter(it -> it.revokedAt != Long.MAX_VALUE)
+            .map(it -> Subject.principal(it.name.principal()))
+            .distinct()
+            .toList();
+    return level > Shard.COUNTING
+        ? new Delta.Upgraded(level, barred, false)
+        : new Delta.Raised(level);
   }
 
   /** Once all is handed over, marks must also reach the shells that were good at the edits. */
@@ -257,11 +274,29 @@ final class EditStory {
   private boolean isOwedAPermit(Shell shell) {
     return shell.revokedAt == Long.MAX_VALUE
         && shell.openedAt >= touchedAt.getOrDefault(shell.box, 0L)
+        && !hasARetiredName(shell)
         && shards.nowMs < shell.expiresAtMs
         && traffic.shells.stream()
             .filter(other -> other.box == shell.box && other.name.equals(shell.name))
             .noneMatch(
                 other -> other.revokedAt != Long.MAX_VALUE && other.revokedAt > shell.openedAt);
+  }
+
+  /**
+   * Shells here have standing names, which any later mark on their user retires. An own port is
+   * spared that until its box gets another record, and needs an unretired name at a new address.
+   */
+  private boolean hasARetiredName(Shell shell) {
+    View view = shards.directory.view();
+    Long revokedAt = traffic.revokedAt.get(shell.name.principal());
+    Place place = placeOf(shell.box.address, view.estate());
+    if (view.level() <= Shard.COUNTING || revokedAt == null || place == null) {
+      return false;
+    }
+    boolean ownPort = place.platform().lineKind() == LineKind.OWN_PORT;
+    boolean spared = ownPort && touchedAt.getOrDefault(shell.box, 0L) <= foundedAt;
+    return (revokedAt > shell.openedAt && !spared)
+        || (ownPort && shell.box.movedAt > shell.openedAt);
   }
 
   private List<Box> allBoxes() {

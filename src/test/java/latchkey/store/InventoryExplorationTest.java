@@ -14,6 +14,7 @@ import latchkey.model.Platform;
 import latchkey.store.EditStory.Fault;
 import latchkey.store.InventoryEdit.Inventory;
 import latchkey.wire.Feature;
+import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -26,12 +27,13 @@ class InventoryExplorationTest {
   @Test
   void noEditRevivesARevokedShellOrDeniesOneOnAnotherBox() {
     assertThat(wrongAnswers(Shard.COUNTING, 1, 0, 1).limit(3)).isEmpty();
+    assertThat(wrongAnswers(Level.NEWEST, 1, 0, 1).limit(3)).isEmpty();
   }
 
   @Test
   void norDoesASampleOfLongerSequences() {
-    assertThat(wrongAnswers(Shard.COUNTING, 2, 0, 47).limit(3)).isEmpty();
-    assertThat(wrongAnswers(Shard.COUNTING, 3, 0, 3001).limit(3)).isEmpty();
+    assertThat(wrongAnswers(Level.NEWEST, 2, 0, 47).limit(3)).isEmpty();
+    assertThat(wrongAnswers(Level.NEWEST, 3, 0, 3001).limit(3)).isEmpty();
   }
 
   @Test
@@ -48,7 +50,7 @@ class InventoryExplorationTest {
             InventoryEdit.putting(host, network),
             List.of(InventoryEdit.putting(elsewhere), InventoryEdit.putting(atTheBox), withItsBox));
 
-    assertThat(wrongAnswers(Shard.COUNTING, plot)).isEmpty();
+    assertThat(wrongAnswers(Level.NEWEST, plot)).isEmpty();
   }
 
   @Test
@@ -66,11 +68,11 @@ class InventoryExplorationTest {
     int parts = args.length > 2 ? Integer.parseInt(args[2]) : 1;
     List<Plot> plots = plots(edits, part, parts);
     List<String> wrong =
-        plots.parallelStream().flatMap(plot -> wrongAnswers(Shard.COUNTING, plot)).toList();
+        plots.parallelStream().flatMap(plot -> wrongAnswers(Level.NEWEST, plot)).toList();
     wrong.stream().limit(20).forEach(System.out::println);
     System.out.printf(
         "%d sequences of %d edits, each with %d faults: %d went wrong%n",
-        plots.size(), edits, faults(Shard.COUNTING, edits).size(), wrong.size());
+        plots.size(), edits, faults(Level.NEWEST, edits).size(), wrong.size());
     System.exit(wrong.isEmpty() ? 0 : 1);
   }
 
@@ -94,7 +96,7 @@ class InventoryExplorationTest {
 
   private static List<Fault> faults(int level, int edits) {
     var faults = new ArrayList<>(List.of(new Fault(Fault.Kind.NONE, 0, 0)));
-    if (level == Shard.COUNTING) {
+    if (level >= Shard.COUNTING) {
       faults.add(new Fault(Fault.Kind.UPGRADE, 0, 0));
     }
     for (int first = 0; first < edits; first++) {

@@ -88,6 +88,7 @@ class LoginRightsTest {
     var rebuilt = new Shard(Level.NEWEST);
     rebuilt.put("nexus", "192.0.2.1", Platform.NXOS);
     rebuilt.revoke(stolen.token());
+    rebuilt.logIn("bob", nexus); // Uses up the stolen serial.
 
     assertThat(rebuilt.logIn(stolen.signIn, nexus, JUMP_HOST).given).isNotEqualTo(stolen.given);
     assertThat(rebuilt.mint(stolen.signIn, nexus).redeem(stolen.line).refusal()).contains(BARRED);

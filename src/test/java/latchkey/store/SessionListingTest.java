@@ -202,6 +202,32 @@ class SessionListingTest {
   }
 
   @Test
+  void aMarkOnOneTokenReachesARenamedDeviceOnlyByItsSessionId() {
+    Session shell = radius();
+    Session started = shard.logInOverRadius(shell.signIn, junos, "2");
+    started.account(START, started.classed("A"));
+    shard.put("renamed", "192.0.2.1", Platform.JUNOS, new Edit.RemoveDevice("junos"));
+    shard.put("renamed", "192.0.2.2", Platform.JUNOS);
+    shard.revoke(shell.signIn.subject());
+
+    assertThat(tokens(new LoginQuery("", "renamed", true)))
+        .containsExactly(shell.token(), started.token());
+    assertThat(tokens(TO_DISCONNECT)).containsExactly(started.token());
+  }
+
+  @Test
+  void bothBoxesAreAskedIfAnotherRecordHasTheAddressThatALoginCameFrom() {
+    radius();
+    shard.put("junos", "192.0.2.2", Platform.JUNOS);
+    shard.put("other", "192.0.2.1", Platform.JUNOS);
+    shard.revoke(ALICE);
+
+    assertThat(page(TO_DISCONNECT).logins())
+        .extracting(it -> it.login().line().device())
+        .containsExactly("junos", "other");
+  }
+
+  @Test
   void aShardThatHasLostStateSaysThatAnybodyMayHaveAnUnstoppableShell() {
     shard.state.enterEra(1);
     shard.revoke(ALICE);

@@ -1,7 +1,9 @@
 package latchkey.store;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import latchkey.feed.Delta;
 import latchkey.feed.View;
@@ -69,6 +71,10 @@ final class Traffic {
   record Server(Home beside, View view) {}
 
   final List<Shell> shells = new ArrayList<>();
+
+  /** By principal, the index of its newest mark. */
+  final Map<String, Long> revokedAt = new HashMap<>();
+
   int rememberedShells = 1_000_000;
 
   private final TwoShards shards;
@@ -127,6 +133,7 @@ final class Traffic {
   void revoke(List<Shell> stolen) {
     shards.publish(new Delta.Marked(stolen.stream().map(it -> Mark.revoke(it.token)).toList()));
     stolen.forEach(shell -> shell.revokedAt = shards.directory.index());
+    stolen.forEach(shell -> revokedAt.put(shell.name.principal(), shell.revokedAt));
   }
 
   /** Empty for a permit. Only a refusal passes through the log, as in {@link StoreMember}. */

@@ -92,7 +92,8 @@ final class TwoShards {
   void handOver() {
     for (Home home : homes) {
       for (Lineage heir : home.view().estate().lineages().byName().values().toList()) {
-        if (heir.place().region().equals(home.region)
+        if (home.state.inheritance() != null
+            && heir.place().region().equals(home.region)
             && home.view().estate().devices().get(heir.place().name()) != null) {
           try {
             home.settlements().settle(heir).join();

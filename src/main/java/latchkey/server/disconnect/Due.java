@@ -77,7 +77,7 @@ record Due(
                     listed.shells(),
                     marked,
                     later,
-                    listed.shells() == 0 && listed.seen().fingerprint() != 0));
+                    listed.shells() == 0 && listed.seen().region().isPresent()));
   }
 
   private static Stream<Due> of(UnnamedRow row) {

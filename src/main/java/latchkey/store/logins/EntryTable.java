@@ -172,7 +172,7 @@ public final class EntryTable {
   }
 
   /** The principal's lines on the device, over one protocol. */
-  List<LineLog> linesOf(String device, String principal, boolean overRadius) {
+  public List<LineLog> linesOf(String device, String principal, boolean overRadius) {
     int first = firstKeyOf(principal, overRadius);
     return among(device, first, first | LINE_BITS, _ -> true).stream()
         .map(packed -> open(packed).entry())

@@ -83,8 +83,7 @@ public record Judge(View view, long nowMs, long doubts, boolean lostTheUpgrade) 
     Marks marks = view.marks();
     long index = row.terms().index();
     if (!row.isNamed()) {
-      return marks.newestOnEveryLogin(line.user(), line.device()) > index
-          && retiredAt(line) > index;
+      return hitsEveryLoginUpTo(line, index);
     }
     return row.terms().past() == Row.Past.REVOKED
         || (fate(log, row) == Fate.REVOKED
@@ -92,7 +91,15 @@ public record Judge(View view, long nowMs, long doubts, boolean lostTheUpgrade) 
                 || (index < marks.horizon() && retiredAt(line) > index)));
   }
 
-  /** The same for any of the logins that it stands for. */
+  /** Whether a later mark is on the principal itself, or is an admin's on the device. */
+  public boolean hitsEveryLoginUpTo(Line line, long index) {
+    long newest = view.marks().newestOnEveryLogin(line.user(), line.device());
+    return newest > index
+        && retiredAt(line) > index
+        && newest != view.retirements().ofDevice(line.device()).endedAt();
+  }
+
+  /** As {@link #isHit}, for any of the logins that it stands for. */
   public boolean mayBeHit(LineLog log, Row row) {
     Line line = log.line();
     long since = row.sinceIndex();

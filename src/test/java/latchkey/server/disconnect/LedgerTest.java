@@ -31,6 +31,7 @@ import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
 import latchkey.store.shells.ShellListing.UnnamedRow;
 import latchkey.store.shells.Whereabouts;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Bytes;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,6 +93,14 @@ class LedgerTest {
     assertThat(pass(NAK)).isEmpty();
     unnamed.set(0, coarse(true));
     assertThat(runFor(10_000, ENDED_LINE)).containsExactly("box ");
+  }
+
+  @Test
+  @KnownIssue
+  void itGetsOneBesideAGoodLoginOfItsUserToo() {
+    unnamed.add(coarse(false));
+
+    assertThat(runFor(100, SILENCE)).isNotEmpty();
   }
 
   @Test
@@ -240,6 +249,29 @@ class LedgerTest {
     logins.add(login("heir", many, false, "A"));
     assertThat(pass(ENDED_SESSION)).hasSize(Ledger.RETRIES_PER_PASS + 1).contains("heir A");
     assertThat(runFor(6, ENDED_SESSION)).hasSize(Ledger.RETRIES_PER_PASS);
+  }
+
+  @Test
+  void loginsThatSeemStoppedAreAskedForOnceAndDelayNoOpenOne() {
+    int many = 3 * Ledger.STOPPED_PER_PASS;
+    for (int port = 0; port < many; port++) {
+      Login open = login("box", port, false).login();
+      Line line = Line.overRadius("box", "", open.line().loginName(), "pts/" + port);
+      logins.add(
+          new LoginPage.Listed(
+              new Login(port, line, open.token(), 0, 0, 0, true, "", ""),
+              true,
+              Optional.of(Refusal.BARRED),
+              0,
+              Seen.inRegion(0, 1, true, 1),
+              Whereabouts.UNKNOWN,
+              List.of(),
+              0));
+    }
+    logins.add(login("heir", many, false, "A"));
+
+    assertThat(pass(NAK)).hasSize(Ledger.STOPPED_PER_PASS + 1).contains("heir A");
+    assertThat(runFor(600, NAK)).filteredOn("box "::equals).hasSize(many - Ledger.STOPPED_PER_PASS);
   }
 
   /** With no mark, so only the ledger asks for passes. */
