@@ -47,7 +47,7 @@ record Judge(
     History history = world.history();
     var inventory = new Inventory(history);
     var revocations = new Revocations(history, inventory);
-    var retirements = new Retirements(history, inventory, revocations);
+    var retirements = new Retirements(history, inventory, revocations, truth.commit().to());
     return new Judge(
         world, truth, inventory, revocations, retirements, new Moves(history), world.tally());
   }
@@ -157,8 +157,15 @@ record Judge(
     long confirmedMs =
         truth.around(attempt).confirming.lastHeldFor(Conditions.HEAL_MS, attempt.beganMs());
     long ceilingMs = world.settings().stalenessCeiling().toMillis();
-    return decidedByMs - Math.max(0, confirmedMs)
-        >= ceilingMs - ROUND_MS - Conditions.CLOCK_SLACK_MS;
+    // A shard that has lost its disks no longer knows when its region was last confirmed.
+    boolean lost =
+        world.history().losses.stream()
+            .filter(loss -> loss.region() == attempt.server().region())
+            .anyMatch(
+                loss -> confirmedMs <= loss.atMs() + SAMPLING_MS && loss.atMs() <= decidedByMs);
+    return lost
+        || decidedByMs - Math.max(0, confirmedMs)
+            >= ceilingMs - ROUND_MS - Conditions.CLOCK_SLACK_MS;
   }
 
   void denied(Invariant invariant, Attempt<?> attempt, Object subject) {

@@ -2,6 +2,7 @@ package latchkey.simulation.check;
 
 import java.util.List;
 import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.Close;
 import latchkey.simulation.world.Listing;
 import latchkey.simulation.world.Login;
 import latchkey.simulation.world.Shell;
@@ -15,10 +16,32 @@ record Listings(Judge judge) {
     Login login = shell.login();
     long nowMs = listing.attempt().endedMs();
     var lines = new Lines(judge, new Names(judge));
-    boolean mayBeDropped = lines.isShortOfRoom() && lines.earliestEndMs(login) <= nowMs;
+    boolean mayBeOver =
+        lines.earliestEndMs(login) <= nowMs
+            || judge.revocations().mayKill(login.mint(), nowMs)
+            || mayBeEnded(login, listing.attempt());
     return new Outages(judge).mayLose(login, nowMs)
         || maySeemStopped(shell)
-        || (mayBeDropped && (listing.hasARowForItsShells() || !login.hasThePlainName()));
+        || (mayBeOver && isClosedOver(login))
+        || (mayBeOver
+            && lines.isShortOfRoom()
+            && (listing.hasARowForItsShells() || !login.hasThePlainName()));
+  }
+
+  /** A close is the admin's word that the shells of logins which are over have gone. */
+  private boolean isClosedOver(Login login) {
+    return judge.world().history().closes.stream()
+        .filter(close -> close.isSaved() && login.firstSentMs() <= close.listedMs())
+        .map(Close::owner)
+        .anyMatch(
+            it ->
+                it.principal().equals(login.principal())
+                    || login.box().names().contains(it.device()));
+  }
+
+  private boolean mayBeEnded(Login login, Attempt<?> request) {
+    Span since = judge.views(login.mint().attempt()).through(judge.views(request));
+    return judge.inventory().ends(login.mint().device().name(), since);
   }
 
   /** Another's stop passes for its own if it has the same task id, or if its start is unknown. */
@@ -37,9 +60,8 @@ record Listings(Judge judge) {
   }
 
   private boolean surelyArrived(Attempt<?> start, Login login) {
-    Span since = judge.views(login.mint().attempt()).through(judge.views(start));
     return start.outcome().isYes()
-        && !judge.inventory().ends(login.mint().device().name(), since)
+        && !mayBeEnded(login, start)
         && judge.world().history().losses.isEmpty()
         && judge
             .truth()

@@ -108,7 +108,7 @@ final class Names {
         : isSurelyASignInName(login) && retirements.surelyRetireTheSignInName(login.mint(), span);
   }
 
-  /** A mint whose answer was lost may have counted too. */
+  /** A mint that failed may have counted too, if it had time to reach the shard. */
   private boolean mayBeOverTheLimit(History.Mint mint) {
     return history.mints.stream()
             .filter(it -> it.attempt() != mint.attempt() && it.attempt().wasTakenUp())
@@ -116,7 +116,11 @@ final class Names {
             .filter(it -> it.signIn().principal().equals(mint.signIn().principal()))
             .filter(it -> it.device().name().equals(mint.device().name()))
             .map(History.Mint::attempt)
-            .filter(it -> it.outcome().isYes() || !it.outcome().isDecided())
+            .filter(
+                it ->
+                    it.outcome().isYes()
+                        || !it.outcome().isDecided()
+                        || it.beganMs() < it.endedMs())
             .map(it -> it.outcome().isYes() ? it.value().user() : it)
             .distinct()
             .count()

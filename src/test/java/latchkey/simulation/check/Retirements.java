@@ -12,8 +12,12 @@ import latchkey.simulation.world.History;
 
 /** When login names are retired, and when plain names come back. It goes by the directory alone. */
 final class Retirements {
-  /** A principal's or a device's names are retired at this index. */
-  private record Retirement(Subject owner, long index, boolean inherited) {}
+  /**
+   * A principal's or a device's names are retired at this index.
+   *
+   * @param sure false for an inheritance, and for a mark from before the upgrade
+   */
+  private record Retirement(Subject owner, long index, boolean sure) {}
 
   private final List<Retirement> all = new ArrayList<>();
 
@@ -26,13 +30,13 @@ final class Retirements {
   private final List<Close> closes;
 
   /** Each change must be saved or refused by now. */
-  Retirements(History history, Inventory inventory, Revocations revocations) {
+  Retirements(History history, Inventory inventory, Revocations revocations, long commitIndex) {
     this.history = history;
     this.inventory = inventory;
     this.revocations = revocations;
     closes = history.closes.stream().filter(Close::isSaved).toList();
     revocations.forEach(
-        (subject, index) -> all.add(new Retirement(ownerOf(subject), index, false)));
+        (subject, index) -> all.add(new Retirement(ownerOf(subject), index, index > commitIndex)));
     inventory.steps().forEach(this::passOn);
   }
 
@@ -48,7 +52,7 @@ final class Retirements {
 
   /** Whether a mark came after the first of these views, and up to the last. */
   boolean surelyRetireTheStandingName(String principal, String device, Span span) {
-    return of(principal, device).anyMatch(it -> !it.inherited && span.crosses(it.index));
+    return of(principal, device).anyMatch(it -> it.sure && span.crosses(it.index));
   }
 
   /** Whether the name of this mint's sign-in on its device may differ between these views. */
@@ -62,7 +66,7 @@ final class Retirements {
   boolean surelyRetireTheSignInName(History.Mint mint, Span span) {
     return hasAMarkedToken(mint, span)
         || of(Subject.device(mint.device().name()))
-            .anyMatch(it -> !it.inherited && span.crosses(it.index));
+            .anyMatch(it -> it.sure && span.crosses(it.index));
   }
 
   /** Whether the principal, or any of its credentials, was revoked between these views. */
@@ -78,7 +82,7 @@ final class Retirements {
   /** In all of these views. */
   boolean surelyLackThePlainName(String principal, String device, Span span) {
     return of(principal, device)
-        .anyMatch(it -> !it.inherited && it.index <= span.from() && isOpen(it, span.to()));
+        .anyMatch(it -> it.sure && it.index <= span.from() && isOpen(it, span.to()));
   }
 
   /** The principal or the device whose names a mark on this subject retires. */
@@ -109,7 +113,7 @@ final class Retirements {
     for (Retirement earlier : all) {
       if (earlier.owner.kind() == Subject.Kind.DEVICE && earlier.index <= step.index()) {
         for (String name : heirsOf(earlier, step)) {
-          var inherited = new Retirement(Subject.device(name), step.index(), true);
+          var inherited = new Retirement(Subject.device(name), step.index(), false);
           heirs.add(inherited);
           if (isOpen(earlier, step.index())) {
             open.add(inherited);

@@ -1,5 +1,6 @@
 package latchkey.simulation.check;
 
+import java.util.stream.Stream;
 import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Login;
 
@@ -13,13 +14,21 @@ record Upgrade(Judge judge) {
     return span.from() < judge.truth().commit().to();
   }
 
-  /** Whether the old rules may have barred it, in which case the commit retires it. */
+  /** Whether the old rules may have barred it on any box, in which case the commit retires it. */
   boolean mayBarThePlainName(String principal, Box box) {
     long byMs = judge.truth().commitMs();
+    Stream<Box> used =
+        judge.world().history().logins.stream()
+            .filter(login -> login.principal().equals(principal) && login.firstSentMs() <= byMs)
+            .map(Login::box);
     return byMs > 0
-        && (judge.revocations().mayConcern(principal, box, byMs)
-            || judge.moves().of(box, byMs).findAny().isPresent()
-            || new Outages(judge).mayDoubt(box, byMs));
+        && Stream.concat(Stream.of(box), used)
+            .distinct()
+            .anyMatch(
+                it ->
+                    judge.revocations().mayConcern(principal, it, byMs)
+                        || judge.moves().of(it, byMs).findAny().isPresent()
+                        || new Outages(judge).mayDoubt(it, byMs));
   }
 
   /** Whether a login from before the commit may have been barred, or ended afterwards. */

@@ -61,6 +61,15 @@ public final class Group {
     while (committedIndex > disk.snapshotIndex() && !disk.holds(lastCommitted())) {
       committedIndex--; // A deposed leader's log ends with other entries.
     }
+    giveUpEntriesBeyond(committedIndex);
+  }
+
+  public long committedIndex() {
+    return committedIndex;
+  }
+
+  public void giveUpEntriesBeyond(long index) {
+    committedIndex = index;
     committedTerms.tailMap(committedIndex, false).clear();
     committed.removeIf(entry -> entry.position().index() > committedIndex);
     states.keySet().removeIf(position -> position.index() > committedIndex);

@@ -105,10 +105,7 @@ final class Operators {
     if (stage.world.servers().stream().allMatch(it -> it.view().level() == Level.NEWEST)) {
       stage.noteTheCommit();
     } else {
-      stage
-          .anyServer()
-          .upgradeIfAllAnswer(Population.adminSignIn())
-          .then(Stage.PATIENCE_MS, () -> stage.later(200, this::upgrade));
+      stage.anyServer().upgrade().then(Stage.PATIENCE_MS, () -> stage.later(200, this::upgrade));
     }
   }
 

@@ -14,19 +14,24 @@ record ShardLosses(Stage stage, List<Terminals> boxes) {
   private void backUp() {
     List<Member> shard = stage.world.homeOf(stage.chance.oneOf(boxes).box.record());
     long backupMs = stage.chance.nowMs();
+    long index = shard.getFirst().group().committedIndex();
     shard.forEach(Member::backUp);
-    stage.later(stage.chance.between(500, 15_000), () -> lose(shard, backupMs));
+    stage.later(stage.chance.between(500, 15_000), () -> lose(shard, backupMs, index));
   }
 
-  private void lose(List<Member> shard, long backupMs) {
+  private void lose(List<Member> shard, long backupMs, long backupIndex) {
     boolean wipe = stage.chance.oneIn(3);
     long forMs = stage.chance.between(200, 4000);
     stage.tell("%s all of %s, down for %d ms".formatted(wipe ? "wipe" : "restore", shard, forMs));
     stage.history.losses.add(
-        new History.Loss(shard.getFirst().group(), wipe ? 0 : backupMs, stage.chance.nowMs()));
+        new History.Loss(
+            shard.getFirst().region(),
+            shard.getFirst().group(),
+            wipe ? 0 : backupMs,
+            stage.chance.nowMs()));
     shard.forEach(Member::cutPower);
     shard.forEach(wipe ? Member::wipe : Member::rollBack);
-    shard.forEach(Member::giveUpLaterEntries);
+    shard.getFirst().group().giveUpEntriesBeyond(wipe ? 0 : backupIndex);
     stage.undo(
         forMs,
         () -> {

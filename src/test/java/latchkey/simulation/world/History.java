@@ -34,7 +34,7 @@ public final class History {
   public record Mint(SignIn signIn, Device device, Attempt<MintedToken> attempt) {}
 
   /** At one time, the shard went back to its disks of an earlier time, or of time 0. */
-  public record Loss(Group shard, long backupMs, long atMs) {}
+  public record Loss(Region region, Group shard, long backupMs, long atMs) {}
 
   public final List<KeySignIn> keySignIns = new ArrayList<>();
   public final List<CodeSignIn> codeSignIns = new ArrayList<>();
