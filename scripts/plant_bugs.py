@@ -138,137 +138,14 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "local-lock-stays-with-its-name": [
         ("store/KeptLocks", "heirs.after(earlier)", "List.<LocalLock>of()")
     ],
-    "a-loss-of-power-loses-shells": [
-        ("store/RestoreWatch", "EndDoubt(it.toMs(), false)", "EndDoubt(it.toMs(), true)")
-    ],
-    "a-restore-ignores-lost-moves": [
-        ("store/shells/LostMoves", "if (names.contains(device.key.name()))", "if (false)")
-    ],
-    "a-stop-empties-a-junos-line": [
-        (
-            "store/shells/LineState",
-            "mayEmpty && after.count.isAllProbablyStopped()",
-            "kind == LineKind.UNASKED || (mayEmpty && after.count.isAllProbablyStopped())",
-        )
-    ],
     "no-ceiling": [("model/Standing", "pastCeiling ? STALE", "false ? STALE")],
-    "no-flush-on-a-mark": [("server/LineCache", ">= touches.latest(line)", ">= 0")],
     "a-shard-ignores-the-senders-index": [
         ("store/StoreMember", "markIndex() >= markIndex", "true")
     ],
     "one-answer-for-a-batch-of-lines": [
-        ("server/LineReads", "live.summaries().get(i)", "live.summaries().getFirst()")
+        ("server/LineReads", "lines.summaries().get(i)", "lines.summaries().getFirst()")
     ],
-    "no-bar": [("store/shells/LineState", "return logins.anyRevoked();", "return false;")],
-    "a-stop-never-lifts-a-bar": [
-        (
-            "store/shells/LineState",
-            "ShellCount left = before.count.stop(",
-            "ShellCount left = isBarred() ? count : before.count.stop(",
-        )
-    ],
-    "a-late-stop-closes-the-ports-next-shell": [
-        (
-            "store/shells/LineState",
-            "return mayEmpty && after.count.isAllProbablyStopped()",
-            "return kind == LineKind.OWN_PORT || mayEmpty && after.count.isAllProbablyStopped()",
-        )
-    ],
-    "own-port-stops-are-ignored": [
-        (
-            "store/shells/RecordCounter",
-            "case STOP -> countStop(device, record);",
-            "case STOP -> { if (record.line().kind() != LineKind.OWN_PORT)"
-            " countStop(device, record); }",
-        )
-    ],
-    "a-stop-ends-the-oldest-login": [
-        (
-            "store/shells/ShellCount",
-            "int matched = match(stop, doubts);",
-            "int matched = find(Shell::counts);",
-        )
-    ],
-    "a-stop-ends-a-shared-line": [
-        (
-            "store/shells/LineState",
-            "return mayEmpty && after.count.isAllProbablyStopped()",
-            "return kind == LineKind.SHARED || mayEmpty && after.count.isAllProbablyStopped()",
-        )
-    ],
-    "a-guess-empties-a-shared-line": [
-        (
-            "store/shells/LineState",
-            "boolean mayEmpty =",
-            "boolean mayEmpty = kind == LineKind.SHARED ||",
-        )
-    ],
-    "a-guess-empties-a-port": [("store/shells/LineState", "!doubts.cautious() &&", "")],
-    "a-jobs-logout-bars": [
-        (
-            "store/shells/LineLogins",
-            "marks.hit(token)",
-            "marks.hit(token) || marks.logOut(token.signIn())",
-        )
-    ],
-    "a-jobs-logout-expires-nothing": [
-        ("store/shells/MarksSince", "return marks.loggedOutAt(signIn) > index;", "return false;")
-    ],
-    "a-jobs-logout-expires-other-runs": [
-        ("store/shells/LineLogins", "untilMs = Math.max(untilMs, login.expiresAtMs());", "")
-    ],
-    "elapsed-time-is-ignored": [
-        ("store/shells/RightsGuess", "stop.elapsedMs() == Report.UNTIMED", "true")
-    ],
-    "start-records-are-ignored": [
-        ("store/shells/RecordCounter", "START -> countStart(device, record);", "START -> {}")
-    ],
-    "copies-of-a-record-count-again": [
-        (
-            "store/shells/RecordCounter",
-            "return ours && isFirstCopy(device, record);",
-            "return ours;",
-        )
-    ],
-    "an-exec-counts-no-shell": [
-        ("store/shells/Shells", "state.exec(permit, nowMs, former.doubtsOn(device, line))", "state")
-    ],
-    "an-expired-login-is-forgotten": [
-        (
-            "store/shells/LineState",
-            "ShellCount kept = count.tidied(nowMs);",
-            "ShellCount kept = count.ending(it -> it.untilMs() <= nowMs, nowMs).tidied(nowMs);",
-        )
-    ],
-    "a-bar-ends-with-its-mark": [
-        ("store/shells/Sweep", "if (!state.equals(tracked.state()))", "if (false)")
-    ],
-    "marks-missed-in-a-cut-hit-nothing": [
-        ("store/shells/MarksSince", "return marks.horizon() > index;", "return false;")
-    ],
-    "coarsening-forgets-the-line": [
-        ("store/shells/LineTable", "put(device, line.user(), record);", "")
-    ],
-    "any-login-replaces-a-ports-last": [("store/shells/LineState", "&& mint > lastMint", "")],
     "a-network-is-one-box": [("server/Asker", "device.prefix().isHost() ?", "true ?")],
-    "a-restart-ends-newer-shells": [
-        ("store/shells/LineState", "it.startedAtS() != 0 && it.startedAtS() < deviceTimeS", "true")
-    ],
-    "a-late-close-ends-newer-shells": [("store/shells/Closes", "if (!unchanged)", "if (false)")],
-    "a-moved-box-inherits-nothing": [
-        (
-            "store/shells/Inheritance",
-            "pages.forEach(page -> receive(heir, page, newestMint, nowMs));",
-            "",
-        )
-    ],
-    "no-fresh-numbers-before-a-hand-over": [
-        ("store/shells/Numbering", "device.settled >= generation ? 0 : generation * BLOCK", "0"),
-        ("store/shells/Numbering", "device.settled >= lineage.generation()", "true"),
-    ],
-    "a-mint-always-gives-the-plain-name": [
-        ("store/Tokens", "lines.get().freeNumber(mint.signIn().principal(), mint.device())", "0")
-    ],
     "a-denial-waits-for-the-store": [
         ("server/LineReads", "+ Core.DEVICE_PATIENCE_MS -", "+ 5000 -"),
         ("server/Core", "sinceMs + HOLD_MS", "sinceMs + 5000"),
@@ -299,14 +176,99 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
         )
     ],
     "deny-everything": [("model/Rights", "explain(command).permit()", "false")],
+    # Sign-in names
+    "sign-ins-share-a-name": [
+        ("model/LoginName", 'signIn.serial() + " " + signIn.epoch() + " " + device', "device")
+    ],
+    "a-tokens-mark-retires-no-name": [
+        ("feed/NameRules", "marks.newestOnTokensBeside(token),", "0,")
+    ],
+    "any-sign-in-name-takes-a-token": [
+        ("feed/NameRules", "token.namesItsSignIn() && name.equals(signInName(token))", "true")
+    ],
+    "a-mark-retires-other-sign-ins": [
+        (
+            "feed/NameRules",
+            "signInNameRetiredAt(token) > redeemedAt",
+            "retaggedAt(line.user(), line.device()) > redeemedAt",
+        )
+    ],
+    # Standing names
+    "a-principal-keeps-its-plain-name": [
+        ("feed/NameRules", "retirements.ofPrincipal(principal).isOpen()", "false")
+    ],
+    "a-device-keeps-its-plain-name": [
+        ("feed/NameRules", "retirements.ofDevice(device).isOpen()", "false")
+    ],
+    "an-era-keeps-the-plain-name": [("feed/NameRules", "|| retirements.era().isOpen();", ";")],
+    "the-standing-tag-never-changes": [("model/LoginName", 'principal + " " + index', "principal")],
+    # What ends a login
+    "a-retirement-ends-no-login": [("feed/NameRules", "byMarks != Fate.REVOKED &&", "false &&")],
+    "a-logout-ends-nothing": [
+        ("feed/NameRules", "marks.hasLoggedOut(token.signIn()) ?", "false ?")
+    ],
+    # Closes
+    "a-close-brings-nothing-back": [("model/Retirement", "retiredAt > closedAt", "retiredAt > 0")],
+    "a-close-lasts-for-good": [
+        ("model/Retirement", "retiredAt > closedAt", "retiredAt > 0 && closedAt == 0")
+    ],
+    "a-close-waits-for-no-region": [("server/Closes", "if (!silent.isEmpty())", "if (false)")],
+    # Ports of their own
+    "any-login-replaces-a-ports-last": [
+        ("store/logins/LineLog", "mint <= row.terms().lastMint()", "false")
+    ],
+    "no-login-replaces-a-ports-last": [
+        ("store/logins/LineLog", "mint <= row.terms().lastMint()", "true")
+    ],
+    "a-restore-leaves-no-doubt": [("store/logins/LoginBook", "doubts++;", "")],
+    "a-moved-port-is-never-shared": [
+        ("feed/NameRules", "Tenure tenure = revokedSomewhere ?", "Tenure tenure = false ?")
+    ],
+    # Lines that never ask
+    "junos-loses-its-plain-name": [
+        ("feed/NameRules", "name.isPlain() || !mayAskAboutCommands(line) ||", "")
+    ],
+    # The name that a mint offers
+    "linux-is-offered-a-sign-in-name": [("feed/NameRules", "platform.looksUpBeforeLogin() ||", "")],
+    "nxos-has-no-limit-on-names": [
+        ("store/logins/NamesGiven", "recent.size() >= MOST_IN_A_DAY", "false")
+    ],
+    # Accounting
+    "a-stop-ends-rights": [
+        (
+            "store/logins/LoginBook",
+            "return log == null ? Judge.Verdict.NO_LOGIN",
+            "return log == null || log.open() == 0 ? Judge.Verdict.NO_LOGIN",
+        )
+    ],
+    "any-stop-empties-a-listing": [("store/logins/Accounting", "after.open() == 0 ?", "true ?")],
+    # A server's kept yes
+    "no-flush-on-a-mark": [("server/LineCache", ">= core.mirror.touches().latest(line)", ">= 0")],
+    "a-kept-yes-outlives-its-login": [
+        ("server/LineCache", "(kept ? summary.liveForMs() :", "(kept ? 3_600_000 :")
+    ],
+    # A shard's budget
+    "open-lines-are-dropped-for-room": [
+        (
+            "store/logins/LoginBook",
+            "when log.newest(Row.Terms::untilMs) <= nowMs ->",
+            "when nowMs > 0 ->",
+        )
+    ],
+    # Edits of a device
+    "an-edit-retires-the-plain-name": [
+        ("feed/Retiring", ".ending(isADevice", ".retiring(isADevice")
+    ],
+    "a-new-record-inherits-nothing": [("model/Retirements", "change.follow(edited);", "")],
 }
 
 # These need a record, a delay or a fault that the random runs seldom or never have.
 SCENARIOS = {
-    "a-guess-empties-a-shared-line": "RevokedShellsTest",
-    "a-guess-empties-a-port": "LinesTest",
-    "elapsed-time-is-ignored": "ShellRightsTest",
-    "marks-missed-in-a-cut-hit-nothing": "RevokedShellsTest",
+    "a-close-waits-for-no-region": "LoginNamesTest",
+    "nxos-has-no-limit-on-names": "LoginNamesTest",
+    "a-new-record-inherits-nothing": "LoginNamesTest",
+    "a-restore-leaves-no-doubt": "ReplacedUnseenTest",
+    "a-moved-port-is-never-shared": "ReplacedUnseenTest",
     "any-login-replaces-a-ports-last": "LinesTest",
     "an-unwell-leader-stays": "BadMemberTest",
     "a-late-witness-hands-nothing-over": "LostDirectoryTest",
@@ -319,10 +281,10 @@ SCENARIOS = {
 }
 
 SAMPLE = [
-    "a-stop-never-lifts-a-bar",
-    "a-late-stop-closes-the-ports-next-shell",
-    "own-port-stops-are-ignored",
-    "an-expired-login-is-forgotten",
+    "a-tokens-mark-retires-no-name",
+    "a-principal-keeps-its-plain-name",
+    "a-retirement-ends-no-login",
+    "a-stop-ends-rights",
     "a-receipt-answers-any-request",
     "no-flush-on-a-mark",
 ]

@@ -3,16 +3,20 @@
 import collections
 import math
 from collections.abc import Iterator
+from typing import TYPE_CHECKING
 
 from checker.tally import Tally
 from clients.names import is_standing
 from record import NO, UNSENT, YES, Call
 
+if TYPE_CHECKING:
+    from checker.history import History
+
 NXOS_NAMES = 16
 
 
 class Retirements:
-    def __init__(self, history) -> None:
+    def __init__(self, history: "History") -> None:
         self._history = history
         self._shared = set(history.run.shared)
         self._changes = collections.defaultdict(list)
@@ -63,7 +67,7 @@ class Retirements:
         return [("principal", name) for name in subject.split(":")[2:3]]
 
 
-def retired(history) -> Iterator[Tally]:
+def retired(history: "History") -> Iterator[Tally]:
     tally = Tally("M5", "a revoked login's name takes no further login")
     for call in history.of("redeem"):
         if call.joins and call.answer in (YES, NO):
@@ -77,7 +81,7 @@ def retired(history) -> Iterator[Tally]:
     yield tally
 
 
-def offered(history) -> Iterator[Tally]:
+def offered(history: "History") -> Iterator[Tally]:
     tally = Tally("M6", "a mint offers no name that a revoked login has had on a shared line")
     retired_since: dict = collections.defaultdict(dict)
     for call in history.of("redeem"):
@@ -97,7 +101,7 @@ def offered(history) -> Iterator[Tally]:
     yield tally
 
 
-def sign_in_names(history) -> Iterator[Tally]:
+def sign_in_names(history: "History") -> Iterator[Tally]:
     tally = Tally("M7", "a sign-in is offered a name of its own just where lines are shared")
     devices = set(history.run.shared) - set(history.run.by_name)
     mints = collections.defaultdict(list)

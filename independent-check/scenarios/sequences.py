@@ -331,10 +331,9 @@ class _Sequence:
     def _mint(self) -> tuple[SignIn, Token]:
         server = self._server()
         is_fresh = time.time() < self._signed_in_at + LIFE_S / 2
-        if not (self._sign_in and is_fresh and self._rng.random() < 0.6):
-            self._signed_in_at = time.time()
-            self._sign_in = self._scene.sign_in(server.region, self._job)
-        sign_in = self._sign_in
+        kept = self._sign_in if self._sign_in and is_fresh and self._rng.random() < 0.6 else None
+        self._signed_in_at = self._signed_in_at if kept else time.time()
+        self._sign_in = sign_in = kept or self._scene.sign_in(server.region, self._job)
         call, token = self._scene.api.mint(server, sign_in, self.box.device)
         return sign_in, expect(token, "a token", call)
 

@@ -42,7 +42,7 @@ def a_line_lives_as_long_as_its_logins(scene: Scene) -> str:
             return f"{story.__name__} on {platform}, with {' and '.join(clues)}: {broken}"
         return None
 
-    failures = list(filter(None, at_once(failure, range(len(cases)))))
+    failures = [each for each in at_once(failure, range(len(cases))) if each]
     expect(not failures, f"{len(cases)} cases to hold, but {len(failures)} failed", *failures)
     return f"{len(cases)} cases: each line ended with its last login, and no stop changed an answer"
 

@@ -114,6 +114,13 @@ record Judge(
     }
     if (!homeRegion.equals(attempt.server().region().label())) {
       servedInPeace(attempt, subject);
+      if (truth.commitMs() <= Math.max(0, fromMs - Conditions.HEAL_MS)
+          && truth.oneCutLink.heldThroughout(fromMs - Conditions.HEAL_MS, toMs)) {
+        tally.check(
+            A_CALM_REGION_SERVES,
+            attempt.outcome().isDecided(),
+            () -> attempt + " beside one cut link, for " + subject);
+      }
     } else if (region.calm.heldThroughout(fromMs - SETTLING_MS, toMs)
         && region.fast.heldThroughout(fromMs - STEADY_MS, toMs)
         && region.shifts(fromMs - STEADY_MS, toMs) <= 1) {

@@ -1,5 +1,7 @@
 package latchkey.simulation.check;
 
+import java.util.Set;
+import java.util.HashSet;
 import static latchkey.simulation.world.Outcome.NO_ANSWER;
 
 import java.util.LinkedHashMap;
@@ -33,6 +35,9 @@ final class Truth {
   /** At most one member is bad, none other has lately been, and all else is at peace. */
   final Timeline atMostOneBadMember = new Timeline();
 
+  /** All is at peace but for the link between one pair of regions, whose cut has not changed. */
+  final Timeline oneCutLink = new Timeline();
+
   private final World world;
   private final List<Conditions> regions;
   private final Map<Server, Timeline> running = new LinkedHashMap<>();
@@ -45,6 +50,7 @@ final class Truth {
   private Span commit;
   private long commitMs;
   private Node lastBad;
+  private Set<List<Region>> cutPaths = Set.of();
 
   Truth(World world) {
     this.world = world;
@@ -58,6 +64,7 @@ final class Truth {
 
   void sample() {
     sampleIndexes();
+    sampleCuts();
     regions.forEach(Conditions::sample);
     peace.set(world.scheduler().nowMs(), regions.stream().allMatch(Conditions::isAtPeace));
     atMostOneBadMember.set(world.scheduler().nowMs(), hasAtMostOneBadMember());
@@ -139,6 +146,26 @@ final class Truth {
         && !follows
         && bad.stream().allMatch(Member.class::isInstance)
         && regions.stream().allMatch(Conditions::hasClearPaths);
+  }
+
+  private void sampleCuts() {
+    var cut = new HashSet<List<Region>>();
+    boolean slow = false;
+    for (Region from : Region.ALL) {
+      for (Region to : from.others()) {
+        slow |= world.network().isSlow(from.number(), to.number());
+        if (!world.network().isOpen(from.number(), to.number())) {
+          cut.add(List.of(from, to));
+        }
+      }
+    }
+    oneCutLink.set(
+        world.scheduler().nowMs(),
+        !slow
+            && cut.equals(cutPaths)
+            && cut.stream().map(Set::copyOf).distinct().count() == 1
+            && nodes.stream().allMatch(Node::isReady));
+    cutPaths = cut;
   }
 
   private void sampleIndexes() {
