@@ -2,6 +2,7 @@ package latchkey.lab;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -47,7 +48,14 @@ public final class RecordedServer {
   public void restartRecording(LabFile lab) throws IOException, InterruptedException {
     List<LabFile.Server> own = lab.servers().stream().filter(it -> it.id().equals(id)).toList();
     Path snapshots = folder.cluster().snapshotDir(id);
-    Patience.await(LIMIT, () -> holdsSnapshot(snapshots), () -> id + " has written no snapshot");
+    Patience.await(
+        LIMIT, () -> !filesIn(snapshots, ".*").isEmpty(), () -> id + " has written no snapshot");
+    // A real start reads a base, which so small an estate gets only to mend a gap.
+    for (File increment : filesIn(snapshots, "increment.*")) {
+      Files.deleteIfExists(increment.toPath());
+    }
+    Patience.await(
+        LIMIT, () -> !filesIn(snapshots, "base.*").isEmpty(), () -> id + " has written no base");
     stop();
     awaitEnd();
     launch(JavaCommand.recording("server", Cache.SERVER));
@@ -73,8 +81,8 @@ public final class RecordedServer {
     process = builder.start();
   }
 
-  private static boolean holdsSnapshot(Path dir) {
-    String[] names = dir.toFile().list((_, name) -> name.endsWith(".snapshot"));
-    return names != null && names.length > 0;
+  private static List<File> filesIn(Path dir, String pattern) {
+    File[] files = dir.toFile().listFiles((_, name) -> name.matches(pattern + "\\.snapshot"));
+    return files == null ? List.of() : List.of(files);
   }
 }
