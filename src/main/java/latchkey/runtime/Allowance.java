@@ -43,6 +43,12 @@ final class Allowance {
    */
   private static final double FLOOD_TIMES_CAPACITY = 2;
 
+  /**
+   * A falling backlog counts as what it will be after this long, since new work takes as long to
+   * add to it.
+   */
+  private static final double FORESIGHT_MS = 600;
+
   private static final double TREND_OVER_MS = 300;
   private static final double DEMAND_OVER_MS = 500;
   private static final long STEP_MS = 100;
@@ -123,6 +129,10 @@ final class Allowance {
     return flood() > 0.5;
   }
 
+  double demandPerS() {
+    return demandPerS;
+  }
+
   double perS() {
     return perS;
   }
@@ -177,7 +187,8 @@ final class Allowance {
   private double share(double fitsPerS) {
     double wantedMs = moved(OVERLOADED_MS, FLOODED_MS, flood());
     double surplus = Math.clamp(2 * (demandPerS / (1 + fitsPerS) - 1), 0, 1);
-    double lateMs = lastBacklogMs / moved(LENIENCE, 1, surplus);
+    double fallMs = Math.max(0, earlierBacklogMs - lastBacklogMs) * FORESIGHT_MS / TREND_OVER_MS;
+    double lateMs = Math.max(0, lastBacklogMs - fallMs) / moved(LENIENCE, 1, surplus);
     return Math.max(0, VERY_LATE_MS - lateMs) / (VERY_LATE_MS - wantedMs);
   }
 

@@ -37,6 +37,14 @@ public final class Throttle {
   private static final int PLACES_PER_TURN = 2;
 
   private static final int SPARE_PLACES = 8;
+
+  /**
+   * For so long after the first refusal, only those whose own patience has run out are refused, as
+   * long as most get in. Otherwise one refusal would throw out all who wait, often just as the
+   * backlog ends. See journal/what-is-full-at-the-peak.md.
+   */
+  private static final long GRACE_MS = 3000;
+
   private static final long TICK_MS = 10;
   private static final int FIRST_RATE_TIMES_LEAST = 10;
   private static final CompletableFuture<Boolean> AT_ONCE = completedFuture(true);
@@ -49,8 +57,10 @@ public final class Throttle {
   private boolean ticking;
   private boolean serving;
 
-  /** A refusal makes the overload count as lasting, until they cease or the demand is met. */
+  /** Refusals make the overload count as lasting, until they cease or the demand is met. */
   private long refusedAtMs = Long.MIN_VALUE / 2;
+
+  private long graceEndsAtMs = Long.MIN_VALUE;
 
   /** {@code backlogMs} says how late the older work is, as a {@link Backlog} does. */
   public Throttle(Loop loop, Limits limits, LongSupplier backlogMs) {
@@ -79,7 +89,7 @@ public final class Throttle {
         pushedOut = queue.dropHeaviest();
       } else if (isLasting(nowMs) && queue.size() > placesWorthHaving(nowMs)) {
         pushedOut = queue.dropHeaviest();
-        refusedAtMs = nowMs;
+        noteRefusal(nowMs);
       }
       tickSoon();
     }
@@ -111,10 +121,22 @@ public final class Throttle {
     return true;
   }
 
+  private void noteRefusal(long nowMs) {
+    boolean mostGetIn = 2 * queue.size() < allowance.demandPerS() * limits.patienceMs() / 1000;
+    if (!mostGetIn) {
+      graceEndsAtMs = nowMs;
+    } else if (nowMs - refusedAtMs >= limits.patienceMs()) {
+      graceEndsAtMs = nowMs + GRACE_MS;
+    }
+    refusedAtMs = nowMs;
+  }
+
   private boolean isLasting(long nowMs) {
     return isHopeless()
         || allowance.isFlooded()
-        || (nowMs - refusedAtMs < limits.patienceMs() && !allowance.meetsTheDemand());
+        || (nowMs - refusedAtMs < limits.patienceMs()
+            && nowMs >= graceEndsAtMs
+            && !allowance.meetsTheDemand());
   }
 
   private boolean isHopeless() {
@@ -167,7 +189,9 @@ public final class Throttle {
       serving = false;
       return null;
     }
-    refusedAtMs = admitted ? refusedAtMs : nowMs;
+    if (!admitted) {
+      noteRefusal(nowMs);
+    }
     CompletableFuture<Boolean> turn = admitted ? queue.serveLightest() : queue.dropOldest();
     return () -> turn.complete(admitted);
   }

@@ -62,6 +62,14 @@ class ControlLoopTest {
   }
 
   @Test
+  void aLackOfCpuThatEndsJustAfterTheFirstRefusalLosesNoSession() {
+    var seconds = new LoadModel(SEED, Sessions.USUAL).run(70, _ -> 0.8, during(50, 55, 0.5, 1));
+
+    assertThat(slowestMs(seconds)).isBetween(500L, 1000L);
+    assertThat(seconds).allMatch(second -> second.admitted == second.offered);
+  }
+
+  @Test
   void aBusyServerWithShortPausesRefusesNothing() {
     var random = new Random(SEED);
     double[] speedByTenth = random.doubles(1200).map(draw -> draw < 0.04 ? 0 : 1.04).toArray();

@@ -112,7 +112,7 @@ final class LoadModel implements Loop {
   }
 
   private void work(double forMs) {
-    spareMs = requests.isEmpty() ? 0 : spareMs + forMs;
+    spareMs += forMs;
     while (!requests.isEmpty() && spareMs >= requests.element().costMs()) {
       Request request = requests.remove();
       spareMs -= request.costMs();
@@ -122,6 +122,7 @@ final class LoadModel implements Loop {
       sent.slowestMs = Math.max(sent.slowestMs, waitedMs);
       request.answered().run();
     }
+    spareMs = requests.isEmpty() ? 0 : spareMs; // A CPU cannot save up its idle time.
   }
 
   private void mint(int principal, Second due, boolean first) {
