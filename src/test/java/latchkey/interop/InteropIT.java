@@ -17,6 +17,13 @@ import java.util.List;
 import latchkey.api.ChangesRequest;
 import latchkey.api.DeviceSpec;
 import latchkey.api.Outcome;
+import latchkey.lab.Patience;
+import latchkey.api.TokenReply;
+import latchkey.api.MarkSpec;
+import latchkey.api.MarksRequest;
+import latchkey.api.SubjectKind;
+import latchkey.api.LoginsQuery;
+
 import latchkey.api.SignInRequest;
 import latchkey.client.Client;
 import latchkey.client.HttpsTransport;
@@ -87,7 +94,8 @@ class InteropIT {
   void scapyLogsInRunsCommandsAndLogsOut() throws Exception {
     Tool.SCAPY.require();
     LabFile.Device ios = device("ios");
-    String token = mint(ios.name());
+    TokenReply minted = client.mint(credential, ios.name()).join();
+    String token = minted.token();
 
     assertThat(scapy(ios, "tty1", "authorize", "service=shell", "cmd=show")).isEqualTo("fail");
     assertThat(scapy(ios, "tty1", "ascii", token)).isEqualTo("pass");
@@ -100,15 +108,23 @@ class InteropIT {
     assertThat(scapy(ios, "tty1", "authorize", "service=shell", "cmd=reload", "cmd-arg=<cr>"))
         .isEqualTo("fail");
 
-    // A command's record is a STOP too, and must not end the login.
+    // A command's record is a STOP too, and must not take the login off the listing.
     assertThat(scapy(ios, "tty1", "stop", "task_id=1", "service=shell", "cmd=echo " + token))
         .isEqualTo("success");
     assertThat(audit()).contains("echo [token]").doesNotContain(token);
     assertThat(scapy(ios, "tty1", "authorize", "service=shell", "cmd=show", "cmd-arg=version"))
         .isEqualTo("pass add");
+    assertThat(isListed(minted)).isTrue();
 
     assertThat(scapy(ios, "tty1", "stop", "task_id=1", "service=shell")).isEqualTo("success");
-    assertThat(scapy(ios, "tty1", "authorize", "service=shell", "cmd=show")).isEqualTo("fail");
+    Patience.await(TestFleet.PATIENCE, () -> !isListed(minted), () -> "it is still listed");
+    assertThat(scapy(ios, "tty1", "authorize", "service=shell", "cmd=show")).as("a further session").isEqualTo("pass add");
+  }
+
+  private static boolean isListed(TokenReply token) {
+    var query = new LoginsQuery(user, null, false, 0);
+    return client.logins(signIn(lab.file().adminKey()), query, null, LoginsQuery.MAX_LIMIT).join().logins().stream()
+        .anyMatch(login -> login.token().equals(token.id()));
   }
 
   @ParameterizedTest
