@@ -76,14 +76,17 @@ public final class Mints {
             });
   }
 
-  /** Any name that a shard offers is a standing one, unless it is the sign-in's own. */
+  /**
+   * The shard's marks may be newer than this server's, so its offer is taken where that will do.
+   */
   private String standingUser(LoginName offered, Device device) {
     View view = core.view();
     if (!Feature.LOGIN_NAMES.isOnAt(view.level()) && !offered.isTagged()) {
       return "";
     }
+    boolean mayBeRetired = offered.isPlain() && device.platform().looksUpBeforeLogin();
     return core.spell(
-        offered.isOfASignIn()
+        offered.isOfASignIn() || mayBeRetired
             ? view.names().standingName(offered.principal(), device.name())
             : offered,
         device.platform());

@@ -16,15 +16,10 @@ import java.util.ArrayList;
 import java.util.List;
 import latchkey.api.ChangesRequest;
 import latchkey.api.DeviceSpec;
-import latchkey.api.Outcome;
-import latchkey.lab.Patience;
-import latchkey.api.TokenReply;
-import latchkey.api.MarkSpec;
-import latchkey.api.MarksRequest;
-import latchkey.api.SubjectKind;
 import latchkey.api.LoginsQuery;
-
+import latchkey.api.Outcome;
 import latchkey.api.SignInRequest;
+import latchkey.api.TokenReply;
 import latchkey.client.Client;
 import latchkey.client.HttpsTransport;
 import latchkey.client.ProblemException;
@@ -33,6 +28,7 @@ import latchkey.lab.AuditLog;
 import latchkey.lab.Lab;
 import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
+import latchkey.lab.Patience;
 import latchkey.lab.demo.TestFleet;
 import latchkey.model.Refusal;
 import latchkey.tacacs.Arguments;
@@ -118,12 +114,18 @@ class InteropIT {
 
     assertThat(scapy(ios, "tty1", "stop", "task_id=1", "service=shell")).isEqualTo("success");
     Patience.await(TestFleet.PATIENCE, () -> !isListed(minted), () -> "it is still listed");
-    assertThat(scapy(ios, "tty1", "authorize", "service=shell", "cmd=show")).as("a further session").isEqualTo("pass add");
+    assertThat(scapy(ios, "tty1", "authorize", "service=shell", "cmd=show"))
+        .as("a further session")
+        .isEqualTo("pass add");
   }
 
   private static boolean isListed(TokenReply token) {
     var query = new LoginsQuery(user, null, false, 0);
-    return client.logins(signIn(lab.file().adminKey()), query, null, LoginsQuery.MAX_LIMIT).join().logins().stream()
+    return client
+        .logins(signIn(lab.file().adminKey()), query, null, LoginsQuery.MAX_LIMIT)
+        .join()
+        .logins()
+        .stream()
         .anyMatch(login -> login.token().equals(token.id()));
   }
 

@@ -18,6 +18,7 @@ final class NamedLines {
   private final Map<Line, NamedLine> lines = new HashMap<>();
   private final Map<SignInOn, List<Submission>> tokenMarks = new HashMap<>();
   private final Map<Pair, Long> firstRadiusLoginUs = new HashMap<>();
+  private final Map<Integer, Long> firstTacacsLoginUs = new HashMap<>();
 
   NamedLines(Cluster cluster, Marks marks, Commit commit) {
     this.cluster = cluster;
@@ -38,6 +39,8 @@ final class NamedLines {
     of(session).add(login, session.hasLoginNames() ? Long.MIN_VALUE : commit.when().toUs());
     if (session.protocol() == Session.Protocol.RADIUS) {
       firstRadiusLoginUs.merge(Pair.of(session), login.mayOpenUs(), Math::min);
+    } else {
+      firstTacacsLoginUs.merge(session.device(), login.openedUs(), Math::min);
     }
   }
 
@@ -61,7 +64,9 @@ final class NamedLines {
     }
     boolean nameInDoubt =
         line.kind == Line.Kind.SHARED
-            && (!session.hasLoginNames() || (session.ignoredName() && !isStanding(session)));
+            && (!session.hasLoginNames()
+                || (session.ignoredName() && !isStanding(session))
+                || mayPassForAStockSshd(session));
     return new NamedShell(
         cluster,
         login,
@@ -75,6 +80,7 @@ final class NamedLines {
     lines.clear();
     tokenMarks.clear();
     firstRadiusLoginUs.clear();
+    firstTacacsLoginUs.clear();
   }
 
   /** The changes that retire the session's name on a shared line, if they follow its mint. */
@@ -95,6 +101,17 @@ final class NamedLines {
     String platform = cluster.run.devices().get(session.device()).platform();
     return session.user().equals(session.standingName())
         && (session.ignoredName() || platform.equals("linux") || platform.equals("nxos"));
+  }
+
+  /** A Linux host that has had only RADIUS logins is offered the plain name, even a retired one. */
+  private boolean mayPassForAStockSshd(Session session) {
+    var mint = Span.of(session.mints().getLast());
+    return cluster.run.devices().get(session.device()).platform().equals("linux")
+        && !session.user().equals(session.standingName())
+        && firstTacacsLoginUs.getOrDefault(session.device(), Times.NEVER) >= mint.fromUs()
+        && firstRadiusLoginUs.entrySet().stream()
+            .anyMatch(
+                it -> it.getKey().device() == session.device() && it.getValue() <= mint.toUs());
   }
 
   private Stream<Submission> onThePrincipal(Session session) {

@@ -8,14 +8,15 @@ import latchkey.model.Line;
 import latchkey.model.LoginName;
 import latchkey.model.Minted;
 import latchkey.model.Platform;
+import org.jspecify.annotations.Nullable;
 
 /** Which name a mint offers, where that depends on what the device has seen before. */
 public record Offers(EntryTable table, View view) {
   /** Counts the name as given. */
   public LoginName nameFor(Minted token, Platform platform, long nowMs) {
     String principal = token.signIn().principal();
-    if (platform.looksUpBeforeLogin()
-        && table.get(RadiusHost.class, RadiusHost.named(token.device()).line()) != null) {
+    RadiusHost host = platform.looksUpBeforeLogin() ? hostOf(token.device()) : null;
+    if (host != null && host.onlyPlain()) {
       return new LoginName(principal, 0);
     }
     LoginName name = view.names().offered(token, platform);
@@ -26,16 +27,24 @@ public record Offers(EntryTable table, View view) {
         : name;
   }
 
-  /** A good token has come on this line of this record. */
+  /**
+   * A good token has come on this line of this record. A host that has ever used TACACS+ is not
+   * offered the plain name again, since a retired one would be refused there.
+   */
   public void attempted(Line line, Device device) {
     if (!device.platform().looksUpBeforeLogin()) {
       return;
     }
-    if (line.isOverRadius() && device.prefix().isHost()) {
-      table.put(RadiusHost.named(device.name()), EntryTable.Shelf.NEEDED);
-    } else {
-      table.remove(RadiusHost.named(device.name()));
+    RadiusHost known = hostOf(device.name());
+    boolean onlyPlain = line.isOverRadius() && line.number() == 0 && device.prefix().isHost();
+    if (known == null || (known.onlyPlain() && !onlyPlain)) {
+      table.put(
+          new RadiusHost(RadiusHost.lineOf(device.name()), onlyPlain), EntryTable.Shelf.NEEDED);
     }
+  }
+
+  private @Nullable RadiusHost hostOf(String device) {
+    return table.get(RadiusHost.class, RadiusHost.lineOf(device));
   }
 
   /** NX-OS keeps an account for each name for a while, and its limit is unknown. */

@@ -2,9 +2,13 @@ package latchkey.store.logins;
 
 import latchkey.model.Line;
 
-/** A Linux host whose last login came over RADIUS, so that it may have only its own accounts. */
-record RadiusHost(Line line) implements Entry {
-  static RadiusHost named(String device) {
-    return new RadiusHost(Note.lineOf(device, "", true));
+/**
+ * What a Linux host's logins have shown of the names that it takes.
+ *
+ * @param onlyPlain all came over RADIUS under plain names, so it may have only its own accounts
+ */
+record RadiusHost(Line line, boolean onlyPlain) implements Entry {
+  static Line lineOf(String device) {
+    return Note.lineOf(device, "", true);
   }
 }

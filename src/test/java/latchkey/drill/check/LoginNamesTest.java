@@ -126,6 +126,20 @@ class LoginNamesTest {
   }
 
   @Test
+  void aLinuxHostMayBeOfferedARetiredPlainNameOnlyUntilItsFirstTacacsLogin() {
+    drill.over(Protocol.RADIUS).logIn(LINUX, 1);
+    drill
+        .over(Protocol.TACACS_PAP)
+        .standing(TAGGED)
+        .token(LINUX, 10)
+        .send(REDEEM, 0, 10, WEST_0, NO);
+    assertThat(drill.violations()).isEmpty();
+
+    drill.named(TAGGED).logIn(LINUX, 5);
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+  }
+
+  @Test
   void aPortIsInDoubtAfterALossOfPowerThatFollowsItsLogin() {
     drill.losePower(WEST, 3, 4);
     logIn(IOS, 1).command(70, NO);

@@ -105,7 +105,8 @@ class ApiIT {
     assertThat(call(200, "/v1/closed-lines", admin, "{'line': " + line + "}")).isEqualTo(line);
     long seen = call(200, "/v1/retired-names", admin, null).get("seen").asLong();
     String close = "{'request_id': 'n', 'subjects': ['principal:job-0'], 'seen': " + seen + "}";
-    assertThat(call(200, "/v1/closed-names", admin, close).get("outcome").asString()).isEqualTo("saved");
+    assertThat(call(200, "/v1/closed-names", admin, close).get("outcome").asString())
+        .isEqualTo("saved");
     assertThat(call(200, "/v1/audit?user=job-0", admin, null).get("records")).isNotEmpty();
     String question = "{'user': 'job-0', 'device': '" + device() + "', 'command': 'reload'}";
     assertThat(call(200, "/v1/explanations", admin, question).get("rule").asInt()).isEqualTo(1);

@@ -1,13 +1,13 @@
 package latchkey.simulation.check;
 
-import java.util.Set;
-import java.util.HashSet;
 import static latchkey.simulation.world.Outcome.NO_ANSWER;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import latchkey.feed.View;
 import latchkey.simulation.world.Attempt;

@@ -7,6 +7,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import latchkey.api.ChangeReply;
 import latchkey.api.Json;
@@ -39,6 +40,11 @@ public final class Api {
     public Call last() {
       return calls.getLast();
     }
+  }
+
+  /** Empty if no token came, or if its cluster is below feature level 5. */
+  public static String standingNameIn(Result<TokenReply> mint) {
+    return Optional.ofNullable(mint.reply()).map(TokenReply::standingUser).orElse("");
   }
 
   private final Stage stage;

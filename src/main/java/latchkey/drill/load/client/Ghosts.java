@@ -73,6 +73,6 @@ public final class Ghosts {
                         List.of(),
                         "",
                         false,
-                        "")));
+                        Api.standingNameIn(result))));
   }
 }

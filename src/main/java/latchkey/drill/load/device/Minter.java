@@ -1,7 +1,5 @@
 package latchkey.drill.load.device;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Optional;
@@ -99,7 +97,7 @@ final class Minter {
     TokenReply token = result.reply();
     Run.Principal user = plan.principal(holder.principal());
     String given = token == null ? user.name() : token.user();
-    String standing = token == null ? "" : requireNonNullElse(token.standingUser(), "");
+    String standing = Api.standingNameIn(result);
     boolean keepsToStanding =
         !standing.isEmpty()
             && !visit.probing()

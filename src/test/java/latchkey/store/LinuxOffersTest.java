@@ -1,0 +1,54 @@
+package latchkey.store;
+
+import static latchkey.store.Shard.JUMP_HOST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import latchkey.model.Device;
+import latchkey.model.Line;
+import latchkey.model.LoginName;
+import latchkey.model.Platform;
+import latchkey.model.Subject;
+import latchkey.store.Shard.Session;
+import latchkey.testing.KnownIssue;
+import latchkey.wire.Level;
+import org.junit.jupiter.api.Test;
+
+/** The name that a Linux host is offered must work over TACACS+, though it also uses RADIUS. */
+class LinuxOffersTest {
+  private final Shard shard = new Shard(Level.NEWEST);
+  private final Device host = shard.put("host", "192.0.2.3", Platform.LINUX);
+
+  LinuxOffersTest() {
+    shard.revoke(Subject.principal("alice"));
+  }
+
+  @Test
+  void onceItHasUsedTacacs() {
+    shard.logIn("bob", host);
+    shard.logInOverRadius(shard.signIn("bob"), host, "1");
+
+    assertThatAlicesOfferedNameWorks();
+  }
+
+  @Test
+  void onceItHasTakenATaggedNameOverRadius() {
+    Session first = shard.mint("alice", host);
+    first.redeem(Line.overRadius(host.name(), "", new LoginName("alice", first.given), "1"));
+    shard.logInOverRadius(shard.signIn("bob"), host, "2");
+
+    assertThatAlicesOfferedNameWorks();
+  }
+
+  @Test
+  @KnownIssue
+  void atItsFirstLoginOverTacacs() {
+    shard.logInOverRadius(shard.signIn("bob"), host, "1");
+
+    assertThatAlicesOfferedNameWorks();
+  }
+
+  private void assertThatAlicesOfferedNameWorks() {
+    Session session = shard.mint("alice", host);
+    assertThat(session.redeem(session.given, JUMP_HOST).refusal()).isEmpty();
+  }
+}
