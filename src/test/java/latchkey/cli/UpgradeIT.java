@@ -175,7 +175,7 @@ class UpgradeIT {
         () ->
             fleet
                 .run(EXPIRED_AND_REVOKED, fleet.device(DEVICE), PORT, "show version")
-                .contains("expired"),
+                .equals("no (no_login)"),
         () -> "the login has not expired");
   }
 
