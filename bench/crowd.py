@@ -142,7 +142,7 @@ class Crowd:
             use = self.window(self.servers, self.members)
         if drill.returncode != 0:
             sys.exit("the load failed")
-        check = ["drill", "--check", history, "--report", self.folder / "report.json"]
+        check = ["drill", "--check", str(history), "--report", str(self.folder / "report.json")]
         subprocess.run([self.launcher, *check], check=True, stdout=sys.stderr)
         return use
 
