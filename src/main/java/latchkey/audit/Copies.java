@@ -136,6 +136,11 @@ public final class Copies {
         .whenComplete((_, _) -> writing.decrementAndGet());
   }
 
+  /** For one of a crowd of servers, whose batches would be too many for one member. */
+  public void spreadOverMembers() {
+    members.drawLots();
+  }
+
   /** See {@link Disclosure#leave}. It may never complete. */
   public CompletableFuture<Void> leave() {
     CompletableFuture<Void> left =

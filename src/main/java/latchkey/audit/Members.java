@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import latchkey.link.Identity;
+import latchkey.model.Digest;
 import latchkey.model.Layout;
 import latchkey.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ final class Members {
   final class Member {
     final RemoteHolder holder;
     private final Layout.Shard shard;
+    private final long lot;
     volatile @Nullable Stock stock;
 
     /** As in its {@link Report}. */
@@ -90,6 +92,7 @@ final class Members {
       this.holder = holder;
       this.shard = shard;
       machine = holder.id();
+      lot = Digest.of(self.id() + ' ' + holder.id()).high();
     }
 
     void shun() {
@@ -240,6 +243,7 @@ final class Members {
   private final Supplier<Layout> layouts;
   private final Channel channel;
   private int shardsKnown;
+  private volatile boolean drawsLots;
 
   /** Those whose records the members are asked about, or none for all. */
   private List<String> writers = List.of();
@@ -260,6 +264,11 @@ final class Members {
     this.layouts = layouts;
     this.channel = channel;
     followLayout();
+  }
+
+  /** From now on, processes differ in which of the equally good members they choose. */
+  void drawLots() {
+    drawsLots = true;
   }
 
   /** Call it before the first poll. */
@@ -367,7 +376,8 @@ final class Members {
             Comparator.comparing(Member::isFull)
                 .thenComparing(Member::isSilent)
                 .thenComparingLong(member -> Math.max(nowMs, member.shunnedUntilMs))
-                .thenComparing(Member::leads));
+                .thenComparing(Member::leads)
+                .thenComparingLong(member -> drawsLots ? member.lot : 0));
   }
 
   /** How many have not spoken since this process started, and may yet turn up with copies. */

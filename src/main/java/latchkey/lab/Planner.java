@@ -15,6 +15,7 @@ import latchkey.config.Topology;
 import latchkey.lab.JavaCommand.Cache;
 import latchkey.link.Identity;
 import latchkey.link.Identity.Kind;
+import latchkey.linux.CrowdShare;
 import latchkey.model.Settings;
 import latchkey.model.Token;
 import org.jspecify.annotations.Nullable;
@@ -130,13 +131,14 @@ final class Planner {
     String usual = process.kind() == Kind.SERVER ? server : "member";
     String flags = options.isBrief() ? "command" : usual;
     Cache cache = process.kind() == Kind.SERVER ? Cache.SERVER : Cache.GENERAL;
+    List<String> java = JavaCommand.forRole(flags, cache);
     return launch(
         process,
         lab,
         command(
             options.pins(),
             process.id(),
-            JavaCommand.forRole(flags, cache),
+            flags.equals("crowded") ? CrowdShare.launching(java) : java,
             cpusOf(process, cluster),
             List.of()));
   }

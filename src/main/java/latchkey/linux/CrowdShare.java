@@ -1,7 +1,9 @@
 package latchkey.linux;
 
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,9 +56,18 @@ public final class CrowdShare {
     ask(STARTING);
   }
 
+  /**
+   * Runs a server's command as the launcher does, with a starting server's share from the first.
+   * Hundreds of JVMs that booted with whole shares would starve the members for seconds.
+   */
+  public static List<String> launching(List<String> command) {
+    String script = "echo " + STARTING + " 2>/dev/null >/proc/self/autogroup; exec \"$@\"";
+    return Stream.concat(Stream.of("sh", "-c", script, "sh"), command.stream()).toList();
+  }
+
   /** For a server that is starting. It does nothing unless the process has a session to itself. */
   public static CrowdShare ofThisProcess() {
-    return new CrowdShare(Priority.ownsAnOrdinarySession() ? Priority::setSessionNice : _ -> true);
+    return new CrowdShare(Priority.ownsItsSession(STARTING) ? Priority::setSessionNice : _ -> true);
   }
 
   /** Call it just before the ports open. {@code commands} counts those answered so far. */

@@ -89,12 +89,16 @@ public final class Priority {
     return (int) Math.round(Math.log(shares) / Math.log(WEIGHT_PER_STEP));
   }
 
-  /** Whether Linux shares CPUs out by session, and nobody else has a say in this one's share. */
-  static boolean ownsAnOrdinarySession() {
+  /**
+   * Whether Linux shares CPUs out by session, and nobody else has a say in this one's share.
+   *
+   * @param launchersNice what the launcher may have set
+   */
+  static boolean ownsItsSession(int launchersNice) {
     try {
       String group = Files.readString(SESSION).strip();
       return new Linux().call(Call.GETSID, 0) == ProcessHandle.current().pid()
-          && group.endsWith(" nice 0");
+          && (group.endsWith(" nice 0") || group.endsWith(" nice " + launchersNice));
     } catch (IOException _) {
       return false;
     }

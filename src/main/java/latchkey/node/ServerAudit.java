@@ -128,6 +128,11 @@ final class ServerAudit implements Trail, Retention {
     writer.reportStrangers(lane.loop());
   }
 
+  /** See {@link Copies#spreadOverMembers}. */
+  void spreadOverMembers() {
+    copies.spreadOverMembers();
+  }
+
   /** Repairs and exports need this. Keeping new records does not. */
   void readOldFiles() {
     shelf.start(this);

@@ -104,6 +104,9 @@ public final class ServerNode {
     }
     Priority.lowerOptimizingCompiler();
     var log = new ServerAudit(node, config.options(), metrics);
+    if (CROWDED) {
+      log.spreadOverMembers();
+    }
     var audit = new CountingAudit(log.writer, metrics);
     Broker broker =
         Broker.start(node.around, keyring, audit, restoreMirror(), hashing(), () -> portsOpen);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import latchkey.model.Layout;
+import latchkey.model.Standing;
 import latchkey.store.RegionReport;
 import latchkey.store.ServerNote;
 import latchkey.wire.Feature;
@@ -38,11 +39,14 @@ final class KeyPoll {
     }
   }
 
+  /** In a cut, each question to another region would only cost a series of dials. */
   private void ask() {
     Layout layout = core.around.layout();
+    boolean isCut = core.lease.standing() == Standing.CUT;
     var keyrings = new ArrayList<long[]>();
     CompletableFuture.allOf(
             layout.regions().stream()
+                .filter(region -> !isCut || region.name().equals(core.around.self().region()))
                 .map(region -> core.shard(layout.witnessOf(region.name())).report())
                 .map(report -> report.thenAccept(it -> keyrings.addAll(othersIn(it))))
                 .toArray(CompletableFuture<?>[]::new))

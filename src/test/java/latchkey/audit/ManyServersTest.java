@@ -102,6 +102,23 @@ class ManyServersTest {
     assertThat(polls).hasSizeBetween(3 * 19, 3 * 21);
   }
 
+  @Test
+  void aCrowdSpreadsItsBatchesOverTheMembersThatDoNotLead() {
+    region.members.getFirst().leads = true;
+    for (int number = 1; number <= 40; number++) {
+      Host server = region.new Host("west-server-" + number, Identity.Kind.SERVER);
+      server.start();
+      server.copies.spreadOverMembers();
+      region.scheduler.runFor(200);
+      Batch batch = Batch.of(List.of(recordOf(server.id)));
+      region.settle(server.machine.process().call(() -> server.copies.keep(batch, false))).join();
+    }
+
+    var senders = region.members.stream().map(it -> it.copies.writers().newest().count()).toList();
+    assertThat(senders.getFirst()).isZero();
+    assertThat(senders.subList(1, 3)).allMatch(count -> count > 10);
+  }
+
   private Stored recordOf(String server) {
     return Records.of(server, "run", 1, region.scheduler.wallMs(), Records.command("bob", "r2"));
   }

@@ -35,12 +35,14 @@ import latchkey.link.Credentials;
 import latchkey.link.Identity;
 import latchkey.link.NettyLoop;
 import latchkey.link.TlsLink;
+import latchkey.link.Upkeep;
 import latchkey.linux.Sodium;
 import latchkey.model.Standing;
 import latchkey.server.Broker;
 import latchkey.server.Hashing;
 import latchkey.server.audit.AuditWriter;
 import latchkey.server.metrics.MemberMetrics;
+import latchkey.server.metrics.UpkeepMetrics;
 import latchkey.store.ServerNote;
 import latchkey.wire.Release;
 
@@ -71,7 +73,8 @@ public final class IdleCrowdBenchmark {
   public static void main(String[] args) throws IOException, InterruptedException {
     var cluster = new ClusterFolder(Path.of(args[0]));
     ProcessConfig config = ServerConfig.read(cluster.config(REGION + "-server-0")).process();
-    var authority = new Authority(CertifiedKey.read(cluster.authorityKey(), cluster.authorityKey()));
+    var authority =
+        new Authority(CertifiedKey.read(cluster.authorityKey(), cluster.authorityKey()));
     var loops = Stream.generate(() -> new NettyLoop("loop")).limit(LOOPS).toList();
     var servers = new ArrayList<Broker>();
     for (int number = 0; number < Integer.parseInt(args[1]); number++) {
@@ -112,10 +115,18 @@ public final class IdleCrowdBenchmark {
     var lane = new Channel(loop, links.get(), level::get);
     var shelf = new Shelf(audit, 1 << 20, Space.sampled());
     shelf.start(RESTING);
-    new Copies(self, self.id(), layouts, config.settings(), broker::timeMs, lane, lane, shelf, false)
+    new Copies(
+            self, self.id(), layouts, config.settings(), broker::timeMs, lane, lane, shelf, false)
         .start();
     var search = new ClusterSearch(layouts, lane);
-    MemberMetrics.register(new PrometheusRegistry(), broker, search, loop, REGION);
+    var metrics = new PrometheusRegistry();
+    MemberMetrics.register(
+        metrics,
+        broker,
+        search,
+        new UpkeepMetrics(metrics, self.id(), () -> new Upkeep(List.of(), credentials.expiry())),
+        loop,
+        REGION);
     return broker;
   }
 

@@ -41,6 +41,14 @@ public final class Disconnector implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final Duration STANDBY_PERIOD = Duration.ofSeconds(5);
 
+  /**
+   * A server with so many before it will hardly be needed. It reads no inventory, and seldom asks
+   * for the list of servers, which costs a crowd the square of its size.
+   */
+  private static final int NEAR_THE_FRONT = 12;
+
+  private static final Duration FAR_BACK_PERIOD = Duration.ofSeconds(30);
+
   private static final int MAX_SOCKETS = 770;
   private static final Duration GAP = Duration.ofMillis(20);
 
@@ -108,16 +116,21 @@ public final class Disconnector implements AutoCloseable {
             .filter(shard -> shard.region() == broker.layout().indexOf(region))
             .filter(shard -> marked || ledgerOf(shard).wantsAPass(nowMs()))
             .toList();
-    if (due.isEmpty() || !anyDeviceTakesThem(view.estate())) {
+    if (due.isEmpty() || (inventory == view.estate().devices() && !anyDeviceTakesThem)) {
       return PERIOD;
     }
+    long ahead;
     try {
-      if (!isSender(broker.regionReport().get())) {
-        ledgers.values().forEach(Ledger::standBy);
-        return STANDBY_PERIOD;
-      }
+      ahead = serversAhead(broker.regionReport().get());
     } catch (ExecutionException witnessIsSilent) {
       return PERIOD;
+    }
+    if (ahead < NEAR_THE_FRONT && !anyDeviceTakesThem(view.estate())) {
+      return PERIOD;
+    }
+    if (ahead > 0) {
+      ledgers.values().forEach(Ledger::standBy);
+      return ahead < NEAR_THE_FRONT ? STANDBY_PERIOD : FAR_BACK_PERIOD;
     }
     for (Layout.Shard shard : due) {
       pass(shard, marked);
@@ -141,13 +154,17 @@ public final class Disconnector implements AutoCloseable {
     return anyDeviceTakesThem;
   }
 
-  /** The first live server by id. Two may think so for a moment, which only doubles a request. */
-  private boolean isSender(RegionReport report) {
-    return report.servers().stream()
-        .filter(server -> !server.isSilent())
-        .findFirst()
-        .filter(server -> server.id().equals(processId))
-        .isPresent();
+  /**
+   * The first live server by id sends. Two may think so for a moment, which only doubles a request.
+   */
+  private long serversAhead(RegionReport report) {
+    int place =
+        report.servers().stream()
+            .filter(server -> !server.isSilent())
+            .map(RegionReport.Server::id)
+            .toList()
+            .indexOf(processId);
+    return place < 0 ? 1 : place; // One that the witness has not heard from stands by.
   }
 
   /** One that does not get to the end is due again at once. */
