@@ -1,19 +1,26 @@
 package latchkey.store;
 
+import java.io.DataInputStream;
+import java.io.IOException;
 import java.util.Optional;
 import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses a shard's {@link Lines} by its feature level, and carries logins over an upgrade. */
 record Engines(Home home) {
-  /** An empty one. */
-  Lines at(int level) {
-    if (Feature.LOGIN_NAMES.isOnAt(level)) {
-      return new NamedLines(home);
-    }
-    return Feature.COUNTED_SHELLS.isOnAt(level)
-        ? new CountedLines(home)
-        : new FirstLevelLines(home.mirror());
+  /** That of a shard on empty disks. */
+  Lines first() {
+    return new FirstLevelLines(home.mirror());
+  }
+
+  Lines restore(DataInputStream in, int version) throws IOException {
+    int level = version - 1;
+    Lines lines =
+        Feature.LOGIN_NAMES.isOnAt(level)
+            ? UpgradingLines.restoreWhatIsLeftToCarry(home, in, version)
+            : Feature.COUNTED_SHELLS.isOnAt(level) ? new CountedLines(home) : first();
+    lines.restore(in, version);
+    return lines;
   }
 
   /**
@@ -29,11 +36,10 @@ record Engines(Home home) {
       return counted;
     }
     if (lines instanceof CountedLines counted && Feature.LOGIN_NAMES.isOnAt(level)) {
-      var named = new NamedLines(home);
       long begunAt = home.mirror().view().retirements().begunAt();
-      counted.shells.carryOver(
-          named.book, doubt.map(Outages.Outage::markIndex).orElse(begunAt), nowMs);
-      named.share(counted.terms().loss());
+      var named =
+          new UpgradingLines(home, counted, doubt.map(Outages.Outage::markIndex).orElse(begunAt));
+      named.carrySome(nowMs);
       return named;
     }
     return null;

@@ -12,6 +12,8 @@ import latchkey.consensus.Done;
 import latchkey.feed.Mirror;
 import latchkey.model.Device;
 import latchkey.model.Line;
+import latchkey.model.LineKind;
+import latchkey.model.LoginName;
 import latchkey.model.Minted;
 import latchkey.model.Place;
 import latchkey.model.Prefix;
@@ -35,7 +37,7 @@ import latchkey.store.tables.Holdings;
 import latchkey.wire.FrozenPart;
 
 /** Puts a shard's commands to its {@link LoginBook}, unless the device has left this shard. */
-final class NamedLines implements Lines, Lines.Freight {
+sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
   private static final int WEIGHT_PER_LOAD = 2000;
 
   final LoginBook book;
@@ -61,7 +63,7 @@ final class NamedLines implements Lines, Lines.Freight {
   public LineSummary summary(Line line, long nowMs) {
     Refusal locked = home.enforcedLocks().against(line);
     Judge.Verdict verdict =
-        locked != null ? new Judge.Verdict(locked, 0) : book.verdict(line, nowMs);
+        locked != null ? new Judge.Verdict(locked, 0) : bookFor(line, nowMs).verdict(line, nowMs);
     return new LineSummary(
         Optional.ofNullable(verdict.refusal()),
         mirror.index(),
@@ -120,7 +122,9 @@ final class NamedLines implements Lines, Lines.Freight {
   @Override
   public boolean admits(Line line, Minted token, long mint, long given) {
     home.requireFitting(line);
-    return book.admits(line, token, mint);
+    // A tag that has been retired since the mint stays so, and gives no rights to ask with.
+    boolean asOffered = LoginName.isTag(given) && line.number() == given;
+    return (asOffered && line.kind() == LineKind.UNASKED) || book.admits(line, token, mint);
   }
 
   @Override
@@ -220,6 +224,7 @@ final class NamedLines implements Lines, Lines.Freight {
   @Override
   public FrozenPart freeze() {
     return FrozenPart.all(
+        freezeWhatIsLeftToCarry(),
         FrozenPart.ofLongs(loss.block(), loss.markIndex(), loss.atMs(), loss.tokensEndedAtMs()),
         upkeep.freeze(),
         book.freeze());
@@ -230,6 +235,15 @@ final class NamedLines implements Lines, Lines.Freight {
     loss = new Loss(in.readLong(), in.readLong(), in.readLong(), in.readLong());
     upkeep.restore(in);
     book.restore(in);
+  }
+
+  /** The one that has this line's logins. */
+  LoginBook bookFor(Line line, long nowMs) {
+    return book;
+  }
+
+  FrozenPart freezeWhatIsLeftToCarry() {
+    return FrozenPart.ofLongs(0);
   }
 
   private Accounted account(List<SessionRecord> records, long nowMs) {

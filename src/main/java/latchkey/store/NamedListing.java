@@ -16,6 +16,12 @@ import latchkey.store.tables.Lists;
 
 /** Reads one page of the sessions that may be open, in a time that live requests can spare. */
 final class NamedListing {
+  /** Cursors from this one up are among the lines of an earlier level, which are listed first. */
+  static final long EARLIER = 1L << 59;
+
+  /** Goes on from the first entry. */
+  static final long START = 1;
+
   private static final int WEIGHT_PER_SCAN = 2000;
 
   /** A cursor is an entry's number, and then a place among its rows. */
@@ -43,7 +49,7 @@ final class NamedListing {
 
   /** Call it once. */
   LoginPage page(Loss loss) {
-    long first = request.after() >> PLACE_BITS;
+    long first = request.after() >= EARLIER ? 0 : request.after() >> PLACE_BITS;
     if (request.after() == 0) {
       addLostShells(loss);
     }

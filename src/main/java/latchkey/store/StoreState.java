@@ -22,7 +22,6 @@ import latchkey.store.shells.Loss;
 import latchkey.store.tables.Holdings;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
-import latchkey.wire.Level;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's state machine. */
@@ -55,7 +54,7 @@ final class StoreState implements StateMachine<StoreCommand> {
     localLocks = new KeptLocks(mirror, shard.isWitness());
     home = new Home(shard.region(), mirror, this::isHome, this::hasLeft, this::localLocks);
     engines = new Engines(home);
-    lines = engines.at(Level.FIRST);
+    lines = engines.first();
     tokens = new Tokens(home, this::lines);
     transfers = new Transfers(mirror, tokens, this::lines, shard, founded);
     this.inRegion = inRegion;
@@ -284,8 +283,7 @@ final class StoreState implements StateMachine<StoreCommand> {
     confirmedAtMs = in.readLong();
     mirror.restore(in);
     tokens.restore(in);
-    lines = engines.at(version - 1);
-    lines.restore(in, version);
+    lines = engines.restore(in, version);
     promises.restore(in);
     outages.restore(in, version - 1);
     deposits.restore(in, version - 1);

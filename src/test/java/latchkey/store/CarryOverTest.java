@@ -6,10 +6,14 @@ import static latchkey.store.Shard.LIFETIME_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import latchkey.feed.Delta;
 import latchkey.model.Device;
 import latchkey.model.LoginName;
 import latchkey.model.Platform;
+import latchkey.model.Prefix;
+import latchkey.model.Refusal;
+import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.store.Shard.Session;
 import latchkey.wire.Level;
@@ -84,6 +88,50 @@ class CarryOverTest {
 
     assertThat(alices.command()).contains(BARRED);
     assertThat(bobs.command()).isEmpty();
+  }
+
+  @Test
+  void manyLinesAreCarriedAFewAtATimeAndEachAnswersAlikeThroughout() {
+    SignIn bob = shard.signIn("bob");
+    IntStream.range(0, 6000)
+        .forEach(
+            at ->
+                shard.logIn(
+                    bob,
+                    shard.put(
+                        "box-" + at / 20, Prefix.ofIpv4(at / 20 + 1).toString(), Platform.EOS),
+                    "desk " + at));
+    Session stolen = shard.logIn("alice", nexus);
+    shard.revoke(stolen.token());
+    Session good = shard.logIn("alice", nexus);
+    Session stopping = shard.logIn("bob", nexus).start();
+    Session replaced = shard.logIn("alice", router);
+    upgrade();
+    long heldAtFirst = shard.state.lines().holdings().getFirst().total();
+    stopping.stop();
+    shard.logOut(shard.logIn("alice", router).signIn);
+
+    for (int entry = 0; entry < 4; entry++) {
+      assertThat(stolen.command()).contains(Refusal.REVOKED);
+      assertThat(replaced.command()).contains(NO_LOGIN);
+      assertThat(List.of(good, stopping)).allMatch(it -> it.command().isEmpty());
+      assertThat(listedLogins()).isEqualTo(6003);
+      shard.runFor(250);
+      shard.restart();
+    }
+    assertThat(shard.state.lines()).isExactlyInstanceOf(NamedLines.class);
+    assertThat(shard.state.lines().holdings().getFirst().total()).isGreaterThan(2 * heldAtFirst);
+  }
+
+  private int listedLogins() {
+    int count = 0;
+    long after = 0;
+    do {
+      LoginPage page = shard.page(new LoginQuery("", "", false), after, 1000);
+      count += page.logins().size();
+      after = page.next();
+    } while (after != 0);
+    return count;
   }
 
   private void upgrade() {

@@ -294,9 +294,10 @@ final class EditStory {
       return false;
     }
     boolean ownPort = place.platform().lineKind() == LineKind.OWN_PORT;
+    boolean carried = shell.openedAt < view.retirements().begunAt(); // Its name may be retired too.
     boolean spared = ownPort && touchedAt.getOrDefault(shell.box, 0L) <= foundedAt;
     return (revokedAt > shell.openedAt && !spared)
-        || (ownPort && shell.box.movedAt > shell.openedAt);
+        || ((ownPort || carried) && shell.box.movedAt > shell.openedAt);
   }
 
   private List<Box> allBoxes() {

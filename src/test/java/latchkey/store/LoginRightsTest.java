@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import latchkey.model.Device;
+import latchkey.model.Line;
 import latchkey.model.LoginName;
 import latchkey.model.Platform;
 import latchkey.model.Subject;
@@ -199,6 +200,15 @@ class LoginRightsTest {
     good.redeem(good.line);
 
     assertThat(good.command()).contains(BARRED);
+  }
+
+  @Test
+  void radiusTakesTheOfferedNameThoughAMarkOnAnotherTokenHasRetiredIt() {
+    Session good = shard.mint("alice", nexus);
+    shard.revoke(shard.mint(good.signIn, nexus).token());
+
+    assertThat(good.redeem(Line.overRadius("nexus", "", good.line.loginName(), "1")).refusal())
+        .isEmpty();
   }
 
   @Test

@@ -37,6 +37,13 @@ public final class LoginBook {
     this.mirror = mirror;
   }
 
+  /** One with the same doubts. */
+  public LoginBook withNoLogins() {
+    var empty = new LoginBook(mirror);
+    empty.lostTheUpgrade = lostTheUpgrade;
+    return empty;
+  }
+
   public EntryTable table() {
     return table;
   }

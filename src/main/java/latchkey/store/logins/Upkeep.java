@@ -2,6 +2,7 @@ package latchkey.store.logins;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.store.tables.Lists;
@@ -88,8 +89,14 @@ public final class Upkeep {
       }
       case Note note when judge.isClosed(note) -> table.remove(note);
       case NamesGiven names when names.recent(nowMs).findAny().isEmpty() -> table.remove(names);
+      case RadiusHost host when !looksUsersUp(host, judge) -> table.remove(host);
       default -> {}
     }
+  }
+
+  private static boolean looksUsersUp(RadiusHost host, Judge judge) {
+    Device device = judge.view().estate().devices().get(host.line().device());
+    return device != null && device.platform().looksUpBeforeLogin();
   }
 
   private void trim(EntryTable.Shelf shelf, Judge judge, long oldestMint) {

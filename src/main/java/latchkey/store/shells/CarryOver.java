@@ -2,6 +2,7 @@ package latchkey.store.shells;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Lineage;
@@ -16,25 +17,80 @@ import latchkey.store.logins.Row;
 /**
  * Copies counted shells into a {@link LoginBook}. A login that may run now counts as redeemed at
  * the upgrade. Any other is only listed.
- *
- * @param knownUpTo the shard may lack logins that a mark after this index has hit
  */
-record CarryOver(
-    Shells shells,
-    LineTable table,
-    Numbering numbering,
-    LoginBook book,
-    long knownUpTo,
-    long nowMs) {
-  private static final int LINES_AT_ONCE = 1000;
+public final class CarryOver {
+  private final Shells shells;
+  private final LineTable table;
+  private final Numbering numbering;
+  private final LoginBook book;
+  private final long nowMs;
 
-  void copyAll() {
-    for (List<TrackedLine> some = table.linesAfter(0, LINES_AT_ONCE);
-        !some.isEmpty();
-        some = table.linesAfter(some.getLast().number(), LINES_AT_ONCE)) {
-      some.forEach(this::copy);
+  /** The shard may lack logins that a mark after this index has hit. */
+  private final long knownUpTo;
+
+  CarryOver(
+      Shells shells,
+      LineTable table,
+      Numbering numbering,
+      LoginBook book,
+      long knownUpTo,
+      long nowMs) {
+    this.shells = shells;
+    this.table = table;
+    this.numbering = numbering;
+    this.book = book;
+    this.knownUpTo = knownUpTo;
+    this.nowMs = nowMs;
+  }
+
+  /**
+   * Moves about so many lines, and once none is left, coarse records from the device with this
+   * number on. Gives the number to go on from, or 0 at the end.
+   */
+  public long move(int most, long fromDevice) {
+    int left = most;
+    for (List<TrackedLine> first; left > 0 && !(first = table.linesAfter(0, 1)).isEmpty(); ) {
+      TrackedLine tracked = first.getFirst();
+      left -= Math.max(1, moveBeside(tracked.line()));
+      remove(tracked); // It may be of a former record.
     }
-    table.devicesFrom(0).stream().filter(this::isListed).forEach(this::noteCoarseShells);
+    for (DeviceLines device : table.devicesFrom(fromDevice)) {
+      if (left <= 0) {
+        return device.number;
+      }
+      left -= 1 + device.coarse.size();
+      if (isListed(device)) {
+        noteCoarseShells(device);
+      }
+      device.coarse.clear();
+    }
+    return 0;
+  }
+
+  /** Moves all lines of this one's user and device, which bear on one another. Gives how many. */
+  public int moveBeside(Line line) {
+    List<TrackedLine> lines = linesBeside(line);
+    lines.forEach(this::copy);
+    lines.forEach(this::remove);
+    return lines.size();
+  }
+
+  /** The same, but leaves them here too. False if there are none. */
+  public boolean copyBeside(Line line) {
+    List<TrackedLine> lines = linesBeside(line);
+    lines.forEach(this::copy);
+    return !lines.isEmpty();
+  }
+
+  private List<TrackedLine> linesBeside(Line line) {
+    return Stream.concat(
+            Stream.of(table.device(line.device())), numbering.yetToBeCopied(line.device()).stream())
+        .flatMap(it -> table.linesOf(it, line.user(), 0, Long.MAX_VALUE).stream())
+        .toList();
+  }
+
+  private void remove(TrackedLine tracked) {
+    table.put(table.deviceOf(tracked), tracked.line(), LineState.EMPTY);
   }
 
   private void copy(TrackedLine tracked) {

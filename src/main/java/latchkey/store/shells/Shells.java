@@ -225,9 +225,8 @@ public final class Shells {
     return records.contains(line.device(), id) || records.contains(SOME_DEVICE, id);
   }
 
-  /** See {@link CarryOver}. */
-  public void carryOver(LoginBook book, long knownUpTo, long nowMs) {
-    new CarryOver(this, table, numbering, book, knownUpTo, nowMs).copyAll();
+  public CarryOver carryOver(LoginBook book, long knownUpTo, long nowMs) {
+    return new CarryOver(this, table, numbering, book, knownUpTo, nowMs);
   }
 
   public FrozenPart freeze() {
