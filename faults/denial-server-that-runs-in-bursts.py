@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A server runs for 3 ms in each 400, on a machine whose other CPUs are idle. It denies good commands, where a dead
+"""A server runs for 3 ms in each 400 to 2,000, on a machine whose other CPUs are idle. It denies good commands, where a dead
 server would send its devices on to the next (P11). With `--control` it is left alone. Found by a model tester."""
 
 import collections
@@ -22,11 +22,8 @@ def answer_to(shell):
         return "no answer"
 
 
-def scenario(lab):
-    server, box, jobs = lab.server(0), lab.device(0, "nxos"), lab.jobs()
-    shells = [Shell(lab, server, next(jobs), box, task=task) for task in range(1, 21)]
-    targets = [] if "--control" in sys.argv else [str(pid(lab, server["id"]))]
-    command = [sys.executable, BURSTS, "stop", "400", "3", *targets]
+def denials(shells, targets, stopped_ms):
+    command = [sys.executable, BURSTS, "stop", str(stopped_ms), "3", *targets]
     with subprocess.Popen(command, stdin=subprocess.PIPE), ThreadPoolExecutor(100) as pool:
         asked = []
         for shell in shells * 20:
@@ -34,7 +31,16 @@ def scenario(lab):
             time.sleep(0.05)
         answers = collections.Counter(it.result() for it in asked)
     print(dict(answers))
-    check("good commands that were denied", answers["FAIL"], 0)
+    return answers["FAIL"]
+
+
+def scenario(lab):
+    server, box, jobs = lab.server(0), lab.device(0, "nxos"), lab.jobs()
+    shells = [Shell(lab, server, next(jobs), box, task=task) for task in range(1, 21)]
+    targets = [] if "--control" in sys.argv else [str(pid(lab, server["id"]))]
+    for stopped_ms in (400, 1000, 2000):
+        denied = denials(shells, targets, stopped_ms)
+        check(f"good commands denied at 3 ms in {stopped_ms}", denied, 0)
 
 
 run(scenario, "--servers", "2", "--jobs", "80")

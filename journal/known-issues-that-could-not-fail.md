@@ -1,0 +1,11 @@
+# Known issues that could not fail
+
+Fifteen of the sixteen scripts of known issues were marked as depending on timing, and passed with any exit status, even that of a failed set-up. The mark is gone. A script must exit 1 and print a failed check, since Python also exits 1 when it cannot load one.
+
+The first strict run caught `denial-server-that-runs-in-bursts.py`: at 3 ms in each 400, the server permitted all 400 commands. In the next run it denied 211. The script now also tries 3 ms in 1,000 and in 2,000, which in that run denied 66 and 5.
+
+## Seed 101696349 of release 0.4.0
+
+It failed with a refusal that had no cause, and looked like a local lock that had followed a rename. The rename was 38 s old, and played no part.
+The locked device's record was removed just after the lock, so its box fell into the network around it, and the lock rightly passed to that one address of the network.
+The checker knew a box's own records only. It had accepted such a lock only when another box of that network happened to move. It now accepts one that holds exactly the removed box.
