@@ -3,14 +3,17 @@ package latchkey.cli;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import latchkey.api.ClusterReply;
 import latchkey.api.LineSpec;
 import latchkey.api.LoginsQuery;
@@ -142,17 +145,22 @@ record Enforcement(
   private static Optional<LoginsReply> unstoppable(
       Client client, String credential, List<MarkSpec> marks, long index) {
     try {
+      Map<String, List<MarkSpec>> byOwner =
+          marks.stream().collect(groupingBy(it -> ownerOf(subjectOf(it))));
       LoginsReply all = new LoginPages(client, credential, queryFor(marks, index)).readAll();
       return Optional.of(
           new LoginsReply(
               all.logins().stream()
-                  .filter(row -> marks.stream().anyMatch(it -> hits(it, row)))
+                  .filter(row -> concerning(row.line(), byOwner).anyMatch(it -> hits(it, row)))
                   .toList(),
               List.of(),
               all.unanswered(),
               null,
               all.unnamed().stream()
-                  .filter(row -> marks.stream().anyMatch(it -> mayHit(subjectOf(it), row.line())))
+                  .filter(
+                      row ->
+                          concerning(row.line(), byOwner)
+                              .anyMatch(it -> mayHit(subjectOf(it), row.line())))
                   .toList()));
     } catch (ProblemException e) {
       if (e.problem().code().equals("not_admin")) {
@@ -160,6 +168,19 @@ record Enforcement(
       }
       throw e;
     }
+  }
+
+  private static String ownerOf(Subject subject) {
+    return subject.principal().isEmpty() ? subject.device() : subject.principal();
+  }
+
+  /** A prune can revoke too many devices to try each on every row. */
+  private static Stream<MarkSpec> concerning(LineSpec line, Map<String, List<MarkSpec>> byOwner) {
+    Stream<String> owners =
+        line.user().equals(LineSpec.ANY_USER)
+            ? byOwner.keySet().stream()
+            : Stream.of(line.user(), line.device());
+    return owners.flatMap(it -> byOwner.getOrDefault(it, List.of()).stream());
   }
 
   private static boolean hits(MarkSpec mark, LoginsReply.Login login) {

@@ -13,6 +13,7 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import latchkey.directory.Footprint;
 import latchkey.model.AdminRight;
 import latchkey.model.Edit;
 import latchkey.model.Enrolment;
@@ -50,6 +51,20 @@ class GuardedChangesTest {
     assertThat(desk.apply(basis, secrets).await()).isEqualTo(CONFLICT);
     assertThat(alice.signInAt(west.server(), 1)).isEqualTo(SIGNED_IN);
     assertThat(desk.apply(basis, new Edit.RemoveDevice(ROUTER.name())).await()).isEqualTo(SAVED);
+  }
+
+  @Test
+  void plansOnDifferentRecordsPassEachOther() {
+    long basis = west.server().view().index();
+    var one = new Footprint(List.of(new Footprint.Named(Footprint.Kind.DEVICE, ROUTER.name())));
+    var many = new Footprint(List.of(Footprint.Named.many(Footprint.Kind.DEVICE)));
+    var removal = new Edit.RemoveDevice(ROUTER.name());
+    var aChunk = new Edit.PutDevice(Population.device("large", WEST, Platform.JUNOS, 256 << 10));
+    assertThat(desk.apply(basis, one, removal).await()).isEqualTo(SAVED);
+
+    assertThat(desk.apply(basis, many, aChunk, removal).await()).isEqualTo(CONFLICT);
+    assertThat(desk.apply(basis, many, aChunk, new Edit.RemoveDevice("large")).await())
+        .isEqualTo(SAVED);
   }
 
   @Test

@@ -32,6 +32,10 @@ public record Desk(Server server, String credential, Audit audit) {
   }
 
   public Attempt<Saved> apply(long basis, Edit... edits) {
+    return apply(basis, Footprint.EVERYTHING, edits);
+  }
+
+  public Attempt<Saved> apply(long basis, Footprint footprint, Edit... edits) {
     String requestId = "plan-" + server.world.history().nextNumber();
     return server.ask(
         broker ->
@@ -42,7 +46,7 @@ public record Desk(Server server, String credential, Audit audit) {
                     requestId,
                     Digest.of(requestId),
                     basis,
-                    Footprint.EVERYTHING,
+                    footprint,
                     List.of(edits),
                     Collections.emptyIterator(),
                     "desk"),
