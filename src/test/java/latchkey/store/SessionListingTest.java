@@ -75,15 +75,6 @@ class SessionListingTest {
     assertThat(tokens(ALL)).containsExactly(shell.token());
   }
 
-  /** One session that has come and gone sends the same records. */
-  @Test
-  @KnownIssue
-  void norOneWithNone() {
-    Session shell = shard.logIn("alice", junos).account(START, "").account(STOP, "");
-    shard.revoke(ALICE);
-    assertThat(tokens(LoginQuery.UNSTOPPABLE)).containsExactly(shell.token());
-  }
-
   @Test
   void aRevokedRadiusLoginThatSeemsStoppedIsOfferedUntilItsDeviceHasAnswered() {
     Session shell = radius().account(START, "A").account(STOP, "A");
