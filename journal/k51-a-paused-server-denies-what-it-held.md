@@ -24,3 +24,19 @@ Silence would run the revoked one at 3 s, so both are denied. The drill's checke
 **The cost** is one timer in each server, and the denials of that last moment, which a device with more patience would not have needed. It works at every level.
 
 **The tests** are `PausedServerTest`, and `ConnectionTest.oneThatWasHeldThroughAPauseGetsAnotherTryWithinTheSamePatience`.
+
+## A woken server denied what had queued
+
+A drill at full size denied six good commands as `overloaded` after a pause of 6 s. A woken server reads requests of every age from 6 s down, so some are always just short of 2.8, 3, 4.8 or 5 s old. Those got a try of a few milliseconds.
+`denial-woken-server-denies-what-queued.py` shows it small, with 900 commands in each of four pauses.
+
+| Rule for a request that waited through a pause | That script | A drill on four full CPUs |
+|---|---|---|
+| None | 34, 37, 44 and 46 denied | Not run |
+| At least 0.4 s | None denied | One of 28,765 denied. The server needed 0.7 s to work through its queue |
+| At least 0.7 s, and a whole try once it has a lease | None denied | The same workload and seed passed |
+
+Any fixed time is a guess at how busy the server is. A lease shows that it is in touch, and that the answer is coming.
+
+This reverses part of the choice above. A device with a time-out of 3 s may now meet silence where it got a blind denial. But every command that was over 3 s old at the waking met silence already, so the rule only lengthens the pause by the time that a decision takes.
+A server that wakes and reaches nobody still denies by 4.8 s after a pause of 4 s. Two rows of `ConnectionTest` that demanded the blind denial now demand it 0.7 s after the waking.

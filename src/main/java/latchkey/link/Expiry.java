@@ -17,7 +17,11 @@ public record Expiry(String use, long atMs) {
   /** The first among these, of which there must be one. */
   public static Expiry of(String use, List<X509Certificate> certificates) {
     return new Expiry(
-        use, certificates.stream().mapToLong(it -> it.getNotAfter().getTime()).min().orElseThrow());
+        use,
+        certificates.stream()
+            .mapToLong(it -> it.getNotAfter().toInstant().toEpochMilli())
+            .min()
+            .orElseThrow());
   }
 
   Expiry orSooner(Expiry other) {

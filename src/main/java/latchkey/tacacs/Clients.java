@@ -18,4 +18,9 @@ public interface Clients {
   default int pauses() {
     return 0;
   }
+
+  /** Whether the owner is in touch with its cluster, so that its decisions are on their way. */
+  default boolean hasALease() {
+    return false;
+  }
 }

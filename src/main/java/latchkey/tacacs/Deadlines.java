@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import latchkey.runtime.Pauses;
@@ -12,9 +13,9 @@ import latchkey.runtime.Pauses;
  * Settles one thread's decisions that do not come in time, because silence would let a command run.
  * The thread looks here in each turn, so no other is woken to set or cancel a timer.
  *
- * <p>A decision whose time went by in a pause of the process gets one more try. No try runs across
- * the least or the usual patience of a device, unless a pause has left it too short for a decision.
- * That request then fares as it would have if the pause had been a moment longer.
+ * <p>No try runs across the least or the usual patience of a device, unless the request has waited
+ * through a pause of the process. Such a one gets time for a new lease, and under that lease a
+ * whole try. It then fares as it would have if the pause had been a little longer.
  */
 public final class Deadlines {
   /** No device gives up sooner. */
@@ -26,21 +27,26 @@ public final class Deadlines {
   /** A decision comes sooner, unless the server is stalled. */
   private static final long TRY_MS = 1800;
 
-  /** Enough for a server that has just woken to get a lease and to ask a shard. */
-  private static final long LEAST_TRY_AFTER_A_PAUSE_MS = 400;
+  /** Enough for a busy server that has just woken to get a lease. */
+  private static final long TIME_FOR_A_LEASE_MS = 700;
 
   private static final long WAY_BACK_MS = 200;
   private static final int LAST_TRY = Integer.MAX_VALUE;
 
-  /** {@code pauses} is their count when the try began. */
+  /**
+   * @param dueUnderALeaseMs no sooner than {@code dueMs}
+   * @param pauses their count when the try began
+   */
   private record Awaited<T>(
       long arrivedMs,
       long dueMs,
+      long dueUnderALeaseMs,
       int pauses,
       CompletableFuture<T> decision,
       Supplier<T> otherwise) {
-    Awaited<T> again(long untilMs) {
-      return new Awaited<>(arrivedMs, untilMs, LAST_TRY, decision, otherwise);
+    Awaited<T> underALease() {
+      return new Awaited<>(
+          arrivedMs, dueUnderALeaseMs, dueUnderALeaseMs, pauses, decision, otherwise);
     }
 
     void settle() {
@@ -51,6 +57,7 @@ public final class Deadlines {
   }
 
   private final IntSupplier pauses;
+  private final BooleanSupplier leased;
   private final Queue<Awaited<?>> awaited =
       new PriorityQueue<>(Comparator.comparingLong(Awaited::dueMs));
   private int pausesSeen;
@@ -58,7 +65,8 @@ public final class Deadlines {
   private long countedAtMs = Long.MIN_VALUE / 2;
   private long wokeAtMs = Long.MIN_VALUE;
 
-  Deadlines(IntSupplier pauses) {
+  Deadlines(IntSupplier pauses, BooleanSupplier leased) {
+    this.leased = leased;
     this.pauses = pauses;
   }
 
@@ -67,9 +75,7 @@ public final class Deadlines {
     int pausesBefore = pauses.getAsInt();
     long nowMs = from.monotonicMs();
     note(pausesBefore, nowMs);
-    long arrivedMs = nowMs - from.waitedMs();
-    awaited.add(
-        new Awaited<>(arrivedMs, endOfTry(arrivedMs, nowMs), pausesBefore, decision, otherwise));
+    begin(nowMs - from.waitedMs(), nowMs, pausesBefore, decision, otherwise);
   }
 
   /** Settles those that are due, and gives the time by which to call again. */
@@ -83,7 +89,9 @@ public final class Deadlines {
       }
       awaited.remove();
       if (first.pauses() < pausesSeen) {
-        awaited.add(first.again(endOfTry(first.arrivedMs(), nowMs)));
+        beginAgain(first, nowMs);
+      } else if (first.dueUnderALeaseMs() > first.dueMs() && leased.getAsBoolean()) {
+        awaited.add(first.underALease());
       } else {
         first.settle();
       }
@@ -102,9 +110,23 @@ public final class Deadlines {
     countedAtMs = nowMs;
   }
 
-  private long endOfTry(long arrivedMs, long nowMs) {
-    long leastMs = arrivedMs < wokeAtMs ? LEAST_TRY_AFTER_A_PAUSE_MS : 0;
-    return Math.max(nowMs + leastMs, endWithinPatience(arrivedMs, nowMs));
+  private <T> void beginAgain(Awaited<T> held, long nowMs) {
+    begin(held.arrivedMs(), nowMs, LAST_TRY, held.decision(), held.otherwise());
+  }
+
+  private <T> void begin(
+      long arrivedMs,
+      long nowMs,
+      int pausesNow,
+      CompletableFuture<T> decision,
+      Supplier<T> otherwise) {
+    long dueMs = endWithinPatience(arrivedMs, nowMs);
+    long leasedMs = dueMs;
+    if (arrivedMs < wokeAtMs) {
+      dueMs = Math.max(dueMs, nowMs + TIME_FOR_A_LEASE_MS);
+      leasedMs = nowMs + TRY_MS;
+    }
+    awaited.add(new Awaited<>(arrivedMs, dueMs, leasedMs, pausesNow, decision, otherwise));
   }
 
   private static long endWithinPatience(long arrivedMs, long nowMs) {

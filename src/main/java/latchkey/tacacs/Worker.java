@@ -65,7 +65,7 @@ final class Worker {
       long maxHeldBytes) {
     this.doors = listening.stream().map(Door::new).toList();
     this.clients = clients;
-    this.deadlines = new Deadlines(clients::pauses);
+    this.deadlines = new Deadlines(clients::pauses, clients::hasALease);
     this.admission = admission;
     this.holdings = new Holdings<>(maxHeldBytes);
     doors.forEach(door -> door.watch(true));

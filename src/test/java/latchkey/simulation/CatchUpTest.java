@@ -24,22 +24,31 @@ import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A region that is behind denies no good command (P10, P11). */
 class CatchUpTest {
   @Test
   void aLongCatchUpDeniesNoGoodCommand() {
-    assertCatchUpDeniesNothing(1, 0);
+    assertCatchUpDeniesNothing(World.threeRegions(1), 0);
   }
 
   @InWorlds
   void norDoesOneOnSlowDisks(long seed) {
-    assertCatchUpDeniesNothing(seed, 400);
+    assertCatchUpDeniesNothing(World.threeRegions(seed), 400);
   }
 
-  private static void assertCatchUpDeniesNothing(long seed, long syncMs) {
-    var world = World.threeRegions(seed);
+  /** The region must fetch every edit before it knows that no mark is among them. */
+  @Test
+  @KnownIssue
+  void norDoesOneOverAThinLink() {
+    var world = World.threeRegions(1);
+    WEST.others().forEach(far -> world.network().setBulkRate(far.number(), WEST.number(), 750));
+    assertCatchUpDeniesNothing(world, 0);
+  }
+
+  private static void assertCatchUpDeniesNothing(World world, long syncMs) {
     Client west = world.region(WEST);
     Shell shell = west.logIn(MONITOR, ROUTER);
     world.cutOff(WEST);

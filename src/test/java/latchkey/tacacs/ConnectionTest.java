@@ -86,6 +86,7 @@ class ConnectionTest {
     var never = new CompletableFuture<AuthorizationReply>();
     device.decision = () -> never;
     wire.waitedMs = waitedMs;
+    wire.leased = true;
 
     wire.feed(opening(SHOW, 1, true));
 
@@ -93,7 +94,7 @@ class ConnectionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1800, 2800", "2400, 2800", "2500, 2900", "2900, 3300", "4000, 4800", "6000, 7800"})
+  @CsvSource({"1800, 2800", "2100, 2800", "2500, 3200", "2900, 3600", "4000, 4800", "6000, 7800"})
   void oneThatWasHeldThroughAPauseGetsAnotherTry(long pauseMs, long dueMs) {
     var never = new CompletableFuture<AuthorizationReply>();
     device.decision = () -> never;
@@ -105,7 +106,7 @@ class ConnectionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2600", "2799", "2801", "2999", "4799", "4999"})
+  @CsvSource({"2000", "2600", "2799", "2801", "2999", "4799", "4999"})
   void oneThatArrivedDuringAPauseGetsItsDecisionWhateverItsAge(long waitedMs) throws Exception {
     var decision = new CompletableFuture<AuthorizationReply>();
     device.decision = () -> decision;
@@ -114,10 +115,24 @@ class ConnectionTest {
     wire.waitedMs = waitedMs;
 
     wire.feed(opening(SHOW, 1, true));
-    wire.pass(399);
+    wire.pass(699);
+    wire.leased = true;
+    wire.pass(1100);
     decision.complete(PERMIT);
 
     assertThat(wire.reply()).isEqualTo(PERMIT);
+  }
+
+  @Test
+  void underALeaseThatTryStillEnds() {
+    var never = new CompletableFuture<AuthorizationReply>();
+    device.decision = () -> never;
+    wire.feed(opening(SHOW, 1, true));
+
+    wire.pause(2500);
+    wire.leased = true;
+
+    assertDeniedAfter(1800, never);
   }
 
   private void assertDeniedAfter(long ms, CompletableFuture<AuthorizationReply> decision) {

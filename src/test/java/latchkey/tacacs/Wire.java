@@ -15,8 +15,9 @@ final class Wire implements Transport {
   long waitedMs;
   boolean peerClosed;
   private final ByteBuffer unread = ByteBuffer.allocate(2 * Packet.MAX_BYTES);
+  boolean leased;
   private int pauses;
-  private final Deadlines deadlines = new Deadlines(() -> pauses);
+  private final Deadlines deadlines = new Deadlines(() -> pauses, () -> leased);
   private long nowMs;
   private Header lastReply;
 

@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import latchkey.model.Device;
 import latchkey.model.Estate;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 abstract sealed class Inventory<D extends KnownDevice> {
   static final class OverTacacs extends Inventory<TacacsDevice> implements latchkey.tacacs.Clients {
     private final Pauses pauses;
+    private final LongSupplier leaseLeftMs;
 
     OverTacacs(Broker broker, RequestMetrics metrics, Predicate<InetAddress> balancers) {
       super(
@@ -30,11 +32,17 @@ abstract sealed class Inventory<D extends KnownDevice> {
           balancers,
           TacacsDevice::new);
       pauses = broker.authorizer().pauses();
+      leaseLeftMs = broker::leaseLeftMs;
     }
 
     @Override
     public int pauses() {
       return pauses.count();
+    }
+
+    @Override
+    public boolean hasALease() {
+      return leaseLeftMs.getAsLong() > 0;
     }
   }
 

@@ -20,6 +20,7 @@ public final class Network {
   /** A link keeps a silent connection for this long at least, and TCP loses nothing on it. */
   private static final long RETRANSMITTED_MS = 1000;
 
+  private static final int BULK_BYTES = 16 << 10;
   private static final int WAN_BYTES_PER_MS = 10_000;
   private static final int LAN_BYTES_PER_MS = 100_000;
 
@@ -27,6 +28,11 @@ public final class Network {
   private static final class Path {
     int cuts;
     long extraMs;
+
+    /** 0 for no limit. Small messages pass the large ones, as they do on their own lane. */
+    int bulkBytesPerMs;
+
+    long busyUntilMs;
     final List<Runnable> buffered = new ArrayList<>();
   }
 
@@ -89,6 +95,10 @@ public final class Network {
   public void setExtraDelay(int from, int to, long extraMs) {
     paths[from][to].extraMs = extraMs;
     changed();
+  }
+
+  public void setBulkRate(int from, int to, int bytesPerMs) {
+    paths[from][to].bulkBytesPerMs = bytesPerMs;
   }
 
   /** For a scenario that needs a call to stay on a slow path. */
@@ -181,7 +191,13 @@ public final class Network {
     if (from.region == to.region) {
       return lagMs + scheduler.random().nextInt(2) + bytes / LAN_BYTES_PER_MS;
     }
-    long pathMs = wanOneWayMs + paths[from.region][to.region].extraMs;
+    Path path = paths[from.region][to.region];
+    long pathMs = wanOneWayMs + path.extraMs;
+    if (path.bulkBytesPerMs > 0 && bytes >= BULK_BYTES) {
+      path.busyUntilMs =
+          Math.max(path.busyUntilMs, scheduler.nowMs()) + bytes / path.bulkBytesPerMs;
+      pathMs += path.busyUntilMs - scheduler.nowMs();
+    }
     return lagMs + pathMs + scheduler.random().nextInt(5) + bytes / WAN_BYTES_PER_MS;
   }
 }
