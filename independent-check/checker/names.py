@@ -24,10 +24,10 @@ class Retirements:
             owners = {each for mark in change.marks for each in self._owners(*mark)}
             for owner in () if change.refused else owners:
                 self._changes[owner].append(change)
-        self._over_radius = collections.defaultdict(list)
+        self._first_over_radius: dict[tuple[str, str], float] = {}
         for call in history.of("redeem"):
             if call.radius and call.answer not in (NO, UNSENT):
-                self._over_radius[call.device].append(call)
+                self._first_over_radius.setdefault((call.user, call.device), call.sent)
 
     def may_end(self, call: Call) -> bool:
         """Whether a mark on something else may have ended this login, or refused its name."""
@@ -36,7 +36,7 @@ class Retirements:
             return False
         owners: list[tuple] = [("principal", call.user)]
         if call.device not in self._shared:
-            if all(each.user != call.user for each in self.over_radius(call)):
+            if call.got < self._first_over_radius.get((call.user, call.device), math.inf):
                 return False
         elif is_standing(call.name):
             owners.append(("device", call.device))
@@ -50,10 +50,6 @@ class Retirements:
             for change in self._changes.get(owner, ())
             if change.sent < call.got
         )
-
-    def over_radius(self, call: Call) -> list[Call]:
-        """The logins that its device may have made over RADIUS by then."""
-        return [each for each in self._over_radius.get(call.device, ()) if each.sent < call.got]
 
     def _owners(self, kind: str, field: str, subject: str) -> list[tuple]:
         if kind not in ("revoke", "lock"):
@@ -93,9 +89,7 @@ def offered(history: "History") -> Iterator[Tally]:
                     names[call.name] = since, call
     for mint in history.mints.values():
         names = retired_since[mint.user, mint.device]
-        # A Linux host that logs in over RADIUS has only its own accounts.
-        for_sshd = mint.device in history.run.by_name and history.names.over_radius(mint)
-        if any(since < mint.sent for since, _ in names.values()) and (mint.name or not for_sshd):
+        if any(since < mint.sent for since, _ in names.values()):
             since, login = names.get(mint.name, (math.inf, None))
             tally.case(mint.sent < since, "a revoked shell may have that name", login, mint)
     yield tally

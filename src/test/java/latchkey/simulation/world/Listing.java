@@ -73,7 +73,7 @@ public record Listing(Login login, Device record, Attempt<Roster.Page> attempt) 
     return attempt.outcome().isYes()
         && attempt.value().parts().stream()
             .flatMap(part -> part.page().unnamed().stream())
-            .filter(row -> row.unasked() && row.line().device().equals(record.name()))
+            .filter(row -> row.unasked() && login.box().names().contains(row.line().device()))
             .anyMatch(
                 row -> row.scope() == Scope.DEVICE || row.line().user().equals(login.principal()));
   }
