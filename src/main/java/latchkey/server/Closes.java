@@ -13,6 +13,7 @@ import latchkey.feed.View;
 import latchkey.model.Digest;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.model.Retirements;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.store.LoginQuery;
@@ -113,6 +114,9 @@ public final class Closes {
     if (closed.saw() < 1 || closed.saw() > view.index()) {
       throw Refused.invalid("'seen' is the index that the retired names were listed with.");
     }
+    if (isCovered(closed, view.retirements())) {
+      return completedFuture(null);
+    }
     return regionsWithout(closed.saw())
         .thenAccept(
             silent -> {
@@ -123,6 +127,12 @@ public final class Closes {
                         .formatted(String.join(" and ", silent)));
               }
             });
+  }
+
+  /** Every region has had the index then, so the retry of a close that was saved asks none. */
+  private static boolean isCovered(Delta.Closed closed, Retirements retirements) {
+    return (!closed.era() || closed.saw() <= retirements.era().closeSaw())
+        && closed.subjects().stream().allMatch(it -> closed.saw() <= retirements.of(it).closeSaw());
   }
 
   private static void requireNames(View view) {

@@ -126,6 +126,20 @@ class LoginNamesTest {
   }
 
   @InWorlds
+  void theRetryOfASavedCloseSaysSoThoughARegionHasGoneSilent(long seed) {
+    var world = World.threeRegions(seed);
+    var east = world.region(EAST);
+    assertThat(east.revoke(BACKUP)).isEqualTo(SAVED);
+    Close close = world.history().close(Subject.principal(BACKUP), east.server());
+    close.listing().awaitYes();
+    long index = close.sendTo(east.server()).awaitYes().index();
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(5));
+
+    assertThat(close.sendTo(world.server(EAST, 1).server()).awaitYes().index()).isEqualTo(index);
+  }
+
+  @InWorlds
   void aRenameAfterACloseBringsNoEarlierTaggedNameBack(long seed) {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);

@@ -13,6 +13,7 @@ import latchkey.feed.View;
 import latchkey.simulation.Tally;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Change;
+import latchkey.simulation.world.Close;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.World;
 
@@ -46,6 +47,19 @@ record ChangeCheck(World world, Truth truth, Tally tally) {
     for (Change change : world.history().changes) {
       world.servers().forEach(server -> inView(change, server, tally));
       change.attempts.forEach(attempt -> check(change, attempt));
+    }
+    world.history().closes.stream().filter(Close::isSaved).forEach(this::check);
+  }
+
+  private void check(Close close) {
+    long savedMs = Long.MAX_VALUE;
+    for (Attempt<Saved> attempt : close.attempts) {
+      boolean agrees =
+          attempt.outcome().isYes()
+              ? attempt.value().index() == close.index()
+              : !attempt.outcome().isDecided() || attempt.beganMs() <= savedMs;
+      tally.check(P8_A_CHANGE_IS_ALL_OR_NOTHING, agrees, () -> "two outcomes for " + close);
+      savedMs = attempt.outcome().isYes() ? Math.min(savedMs, attempt.endedMs()) : savedMs;
     }
   }
 

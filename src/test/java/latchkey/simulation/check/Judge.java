@@ -46,7 +46,7 @@ record Judge(
   static Judge of(World world, Truth truth) {
     History history = world.history();
     var inventory = new Inventory(history);
-    var revocations = new Revocations(history, inventory);
+    var revocations = new Revocations(history, inventory, truth.commit().to());
     var retirements = new Retirements(history, inventory, revocations, truth.commit().to());
     return new Judge(
         world, truth, inventory, revocations, retirements, new Moves(history), world.tally());

@@ -33,13 +33,13 @@ final class Lines {
     byName =
         judge.world().history().logins.stream()
             .filter(Lines::mayHaveOpened)
-            .collect(groupingBy(login -> login.caller().user()));
+            .collect(groupingBy(Login::name));
   }
 
   /** Whether the two look alike to a broker that takes both for this record's. */
   static boolean mayShare(Login one, Login other, Device record) {
     boolean ignoresAddress = one.box().isLinux() || one.box().isJunos();
-    return one.caller().user().equals(other.caller().user())
+    return one.name().equals(other.name())
         && (record.prefix().isHost() || one.box() == other.box())
         && (ignoresAddress || one.caller().remoteAddress().equals(other.caller().remoteAddress()))
         && (!hasOwnPorts(record) || one.caller().port().equals(other.caller().port()));
@@ -139,7 +139,7 @@ final class Lines {
   }
 
   private Stream<Login> on(Device record, Login login, long byMs) {
-    return byName.getOrDefault(login.caller().user(), List.of()).stream()
+    return byName.getOrDefault(login.name(), List.of()).stream()
         .filter(other -> other.mint().device().name().equals(record.name()))
         .filter(other -> mayShare(other, login, record) && other.firstSentMs() <= byMs);
   }

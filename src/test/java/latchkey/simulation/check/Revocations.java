@@ -37,6 +37,10 @@ final class Revocations {
   private final Map<Subject, History.Mint> tokens = new HashMap<>();
   private final History history;
   private final Inventory inventory;
+
+  /** The upgrade retires the principals whose shells were barred, whatever the mark was on. */
+  private final long commitIndex;
+
   private final long lastWithOneLock;
   private final long firstWithSeparateLocks;
 
@@ -44,7 +48,8 @@ final class Revocations {
   private final Map<Subject, SavedMark> logouts = new HashMap<>();
 
   /** Each change must be saved or refused by now. */
-  Revocations(History history, Inventory inventory) {
+  Revocations(History history, Inventory inventory, long commitIndex) {
+    this.commitIndex = commitIndex;
     this.history = history;
     this.inventory = inventory;
     history.mints.stream()
@@ -205,16 +210,16 @@ final class Revocations {
   }
 
   private boolean isClosedOver(SavedMark saved, Login login, long byMs) {
-    Subject owner = Retirements.ownerOf(saved.mark.subject());
+    boolean isOnADevice = saved.mark.subject().kind() == Subject.Kind.DEVICE;
     return history.closes.stream()
         .filter(close -> close.isSaved() && saved.index <= close.seenIndex())
         .filter(close -> login.firstSentMs() <= close.listedMs() && close.listedMs() <= byMs)
         .map(Close::owner)
         .anyMatch(
             closed ->
-                owner.kind() == Subject.Kind.DEVICE
-                    ? login.box().names().contains(closed.device())
-                    : closed.equals(owner));
+                (isOnADevice && login.box().names().contains(closed.device()))
+                    || ((!isOnADevice || saved.index < commitIndex)
+                        && closed.principal().equals(login.principal())));
   }
 
   /** Up to this index a newer lock replaces an older one, so its unlock ends both. */

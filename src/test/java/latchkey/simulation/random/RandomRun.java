@@ -26,6 +26,7 @@ import latchkey.simulation.machine.Scheduler;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Change;
+import latchkey.simulation.world.Close;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Listing;
 import latchkey.simulation.world.Login;
@@ -276,6 +277,11 @@ public final class RandomRun {
     for (Change change : world.history().changes) {
       if (change.saved() == null && !change.isRefused()) {
         expect(world.region(WEST).send(change).isDecided(), change::toString);
+      }
+    }
+    for (Close close : world.history().closes) {
+      if (close.isUnknown()) {
+        expect(close.sendTo(world.region(WEST).server()).await().isDecided(), close::toString);
       }
     }
     for (Region region : Region.ALL) {

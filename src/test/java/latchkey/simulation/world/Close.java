@@ -11,7 +11,7 @@ import latchkey.server.Closes;
  * An admin's listing of retired names, and each attempt to close one owner's as they were listed.
  */
 public final class Close {
-  private final List<Attempt<Saved>> attempts = new ArrayList<>();
+  public final List<Attempt<Saved>> attempts = new ArrayList<>();
   private final String requestId;
   private final Subject owner;
   private final Attempt<Closes.Listing> listing;

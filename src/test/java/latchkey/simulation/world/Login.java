@@ -48,17 +48,26 @@ public final class Login {
     return mint.signIn().principal();
   }
 
+  /** The name that was typed, in the usual spelling. Every spelling names the same lines. */
+  public String name() {
+    return inTheUsualSpelling(caller.user());
+  }
+
+  private static String inTheUsualSpelling(String typed) {
+    return typed.startsWith("_") ? typed.substring(1).replace('.', '+') : typed;
+  }
+
   public boolean hasThePlainName() {
     return caller.user().equals(principal());
   }
 
   public boolean hasTheOfferedName() {
-    return caller.user().equals(mint.attempt().value().user());
+    return name().equals(inTheUsualSpelling(mint.attempt().value().user()));
   }
 
   /** Whether it has the standing name, as that was at its mint. */
   public boolean hasTheStandingName() {
-    return caller.user().equals(mint.attempt().value().standingUser());
+    return name().equals(inTheUsualSpelling(mint.attempt().value().standingUser()));
   }
 
   /** When the first decision was heard, or NEVER. */
