@@ -33,5 +33,25 @@ That was 136 wrong denials in `peak.json`, from 9,954 logins.
 
 A mint still cannot know that a host is about to use TACACS+ for the first time. That case is a known issue, and `linux-radius` does not depend on the guess.
 
+**A RADIUS login can race a mark too.** The checker took RADIUS to accept every name. A tagged name must be current there, since such a shell may
+ask about commands over TACACS+. One login in `heal-flood.json` was minted just before its name was retired, and rightly refused.
+
 **A mistake in the checker.** Revoked sign-ins go on asking for tokens, and in a cut region they rightly get some. Those mints were recorded
 with no standing name, so the checker took the level to have been committed late in the run, and called some 900 right denials wrong.
+
+## What retired names cost
+
+Good shells that another credential's revocation ended, of all good shells. Each figure is one run at scale 0.03 on four full CPUs, where a run has only a few single marks.
+At full scale the busiest jobs meet marks more often, so the standing name should cost more there.
+
+| Platform | `peak.json`, 0.4.0 | `peak.json`, names | `heal-flood.json`, 0.4.0 | `heal-flood.json`, names |
+|---|---|---|---|---|
+| `ios` | 0 of 3,571 | 0 of 3,592 | 0 of 4,538 | 2 of 4,361 |
+| `iosxr` | 0 of 965 | 0 of 934 | 1 of 1,236 | 0 of 1,179 |
+| `eos` | 0 of 1,292 | 0 of 1,272 | 3 of 1,684 | 0 of 1,509 |
+| `nxos` | 0 of 2,670 | 0 of 2,436 | 1 of 3,345 | 6 of 3,180 |
+| `linux` | 0 of 288 | 10 of 324 | 0 of 376 | 46 of 353 |
+| The standing name by choice | | 14 of 240 | | 41 of 302 |
+
+Sign-in names cost about what bars did. The standing name costs far more, because any revocation of a busy job ends all of its shells under that name. Linux has no other name.
+The two on IOS had logged in to the same box over RADIUS. An earlier run of `peak.json`, whose few marks hit idler principals, ended 0 of 238 on Linux and 3 of 247 under the standing name.

@@ -22,7 +22,7 @@ public final class Intake {
   private static final int MAX_SURPLUS = 50_000;
   private static final long LOGIN_PATIENCE_MS = 1000;
 
-  /** One that is lost leaves a shell counted for good. */
+  /** Below feature level 5, one that is lost leaves a shell counted for good. */
   private static final long SHELL_RECORD_PATIENCE_MS = 30_000;
 
   private final Core core;
@@ -59,7 +59,7 @@ public final class Intake {
     return new Share(device, surplusLogins);
   }
 
-  /** For the records that the store counts. */
+  /** For the records that the store counts below feature level 5. */
   public Share shellRecordsOf(String device) {
     return new Share(device, surplusShellRecords);
   }

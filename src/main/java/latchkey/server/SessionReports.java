@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import latchkey.model.Device;
 import latchkey.model.Layout;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
 import latchkey.model.Standing;
 import latchkey.server.Logins.Sameness;
 import latchkey.store.Accounted;
@@ -126,6 +128,7 @@ final class SessionReports {
       send(batch, batch.stream().map(SessionReports.this::recordOf).toList());
     }
 
+    /** A batch that its shard can never take is given up, or it would hold up all the rest. */
     private void send(List<Report> batch, List<SessionRecord> records) {
       shard
           .account(core.mirror.index(), records, TIMEOUT_MS)
@@ -133,9 +136,13 @@ final class SessionReports {
               (accounted, failure) -> {
                 if (failure == null) {
                   taken(batch, accounted);
-                } else {
+                } else if (Refused.reasonOf(failure) != Refusal.INTERNAL
+                    && Refused.reasonOf(failure).undecided()) {
                   core.loop.schedule(AGAIN_MS, () -> send(batch, records));
+                  return;
                 }
+                busy = false;
+                send();
               });
     }
 
@@ -153,8 +160,6 @@ final class SessionReports {
           add(report);
         }
       }
-      busy = false;
-      send();
     }
   }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Any thread may call it.
  */
 final class Turns {
-  /** The most urgent first. */
+  /** The most urgent first. The first two are used only below feature level 5. */
   enum Rank {
     EXEC,
     SHELL_RECORD,

@@ -53,7 +53,10 @@ final class NamedLines {
     var line = of(session);
     var retirement =
         switch (line.kind) {
-          case UNASKED -> Revocation.NONE;
+          case UNASKED ->
+              needsACurrentName(session)
+                  ? after(session, login, retiring(session))
+                  : Revocation.NONE;
           case UNIQUE_PORT -> Revocation.NONE.orFrom(line.sharerMayBeRevokedUs(login));
           case SHARED -> after(session, login, retiring(session));
         };
@@ -83,7 +86,7 @@ final class NamedLines {
     firstTacacsLoginUs.clear();
   }
 
-  /** The changes that retire the session's name on a shared line, if they follow its mint. */
+  /** The changes that retire the session's name, if they follow its mint. */
   private Stream<Submission> retiring(Session session) {
     if (!session.hasLoginNames()) {
       return Stream.empty();
@@ -94,6 +97,12 @@ final class NamedLines {
         isStanding(session)
             ? onThePrincipal(session)
             : tokenMarks.getOrDefault(signInOn(session), List.of()).stream());
+  }
+
+  /** A shell that logs in over RADIUS may ask over TACACS+, so it gets no retired tag. */
+  private boolean needsACurrentName(Session session) {
+    return !cluster.run.devices().get(session.device()).platform().equals("junos")
+        && !session.user().equals(cluster.run.principals().get(session.principal()).name());
   }
 
   /** On the other platforms a mint must offer a sign-in name, so its name is judged as one. */

@@ -145,7 +145,7 @@ final class TacacsDevice extends KnownDevice implements Client {
         .handle((_, failure) -> failure == null ? KEPT : NOT_KEPT);
   }
 
-  /** No user waits for a command's record, and no count of shells depends on it. */
+  /** No user waits for a command's record, and no listing depends on it. */
   @Override
   public boolean shouldMoveOn(AccountingRequest request) {
     return broker

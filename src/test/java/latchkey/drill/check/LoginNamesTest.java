@@ -140,6 +140,16 @@ class LoginNamesTest {
   }
 
   @Test
+  void overRadiusOnlyATaggedNameIsRetired() {
+    drill.over(Protocol.RADIUS).revoke(TOKEN, ELSEWHERE, 5);
+    drill.standing(TAGGED).named(TAGGED).token(LINUX, 4).send(REDEEM, 0, 6, WEST_0, NO);
+    assertThat(drill.violations()).isEmpty();
+
+    drill.named("backup").token(LINUX, 4).send(REDEEM, 0, 6, WEST_0, NO);
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+  }
+
+  @Test
   void aPortIsInDoubtAfterALossOfPowerThatFollowsItsLogin() {
     drill.losePower(WEST, 3, 4);
     logIn(IOS, 1).command(70, NO);
