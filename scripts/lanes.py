@@ -39,7 +39,7 @@ NEEDS = {
     "IndependentCheckIT": Need(24, 240),
     "IndependentScenariosIT": Need(16, 230),
     "DrillIT": Need(16, 320),
-    "UpgradeIT": Need(8, 1100),
+    "UpgradeIT": Need(8, 500),
     "unit": Need(8, 300),
     "MaintenanceIT": Need(16, 210),
     "OperatorCommandsIT": Need(8, 90),

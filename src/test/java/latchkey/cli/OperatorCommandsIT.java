@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import latchkey.api.LoginsQuery;
@@ -69,9 +71,12 @@ class OperatorCommandsIT {
 
     assertThat(run(1, "logins close job-0 east-ios-0")).contains("several lines match");
     run(0, "logins close job-0 east-ios-0 --port tty1 --region east");
+    assertThat(json("logins --user job-0 --device east-ios-0").get("logins")).hasSize(1);
     assertThat(fleet.run("job-0", fleet.device("east-ios-0"), "tty1", "show version"))
         .isEqualTo("no (no_login)");
-    assertThat(json("logins --user job-0 --device east-ios-0").get("logins")).hasSize(1);
+    assertThat(run(0, "logins --user job-0 --device east-ios-0"))
+        .as("a command shows that the shell is open after all")
+        .containsPattern("tty1 +expired");
   }
 
   @Test
@@ -140,8 +145,8 @@ class OperatorCommandsIT {
     String job = "a-job-whose-name-is-too-long-for-a-tag";
     Launcher.run(dir, "new", "job", job, "--groups", "operator", "--dir", dir);
     run(0, "apply " + dir.resolve(job + ".yaml"));
-    String name =
-        json("token west-nxos-0 --key-file " + dir.resolve(job + ".key")).get("user").asString();
+    String minted = run(0, "token west-nxos-0 --key-file " + dir.resolve(job + ".key"));
+    String name = minted.replaceFirst("(?s).*Log in as (.*?)\\.\n.*", "$1");
     assertThat(name).hasSize(28);
 
     assertThat(run(0, "get principals " + name)).contains(job);
@@ -169,8 +174,8 @@ class OperatorCommandsIT {
     run(0, "logins --user job-13");
     assertThat(fleet.logIn("job-13", device, "0")).isEqualTo("yes");
 
-    assertThat(run(4, close)).contains("has gained a shell");
-    assertThat(run(4, close)).contains("has gained a shell");
+    assertThat(run(4, close)).contains("has changed since it was listed");
+    assertThat(run(4, close)).contains("has changed since it was listed");
     assertThat(fleet.run("job-13", device, "0", "show version")).isEqualTo("yes");
     run(0, "logins --device east-nxos-0");
     assertThat(run(0, close)).contains("Closed the line of job-13");
@@ -285,7 +290,7 @@ class OperatorCommandsIT {
   }
 
   @Test
-  void aSessionThatHasStoppedIsSentNothingThoughItsLineIsStillOpen() throws Exception {
+  void aSessionThatHasStoppedIsSentNothingWhileAGoodOneHasItsPort() throws Exception {
     LabFile.Device device = fleet.device("west-iosxr-0");
     try (var port = new DisconnectPort(device.address(), device.secret())) {
       fleet.setDisconnectPort(device, port.address().getPort());
@@ -296,8 +301,18 @@ class OperatorCommandsIT {
       fleet.accountOverRadius("job-10", device, 0, Attribute.STATUS_STOP, "E", gone);
 
       run(0, "revoke --no-report " + gone);
+      Thread.sleep(Duration.ofSeconds(3)); // A request would go out after about 1 s.
+      assertThat(port.isQuiet()).isTrue();
 
-      assertThat(sessionDisconnected(port, open)).isEqualTo("F");
+      run(0, "revoke --no-report " + open);
+      var sessions = new HashSet<String>();
+      while (sessions.size() < 2) {
+        DisconnectPort.Request request = port.take();
+        port.answer(request, Code.DISCONNECT_ACK);
+        sessions.add(request.packet().text(Attribute.ACCT_SESSION_ID));
+      }
+      assertThat(sessions).containsOnly("E", "F");
+      awaitAudit("west", "\"disconnect\",\"outcome\":\"ok\"", open);
     }
   }
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import latchkey.feed.ImageFuzzer;
 import latchkey.link.FrameFuzzer;
+import latchkey.model.LoginNameFuzzer;
 import latchkey.radius.ResponderFuzzer;
 import latchkey.server.snapshot.SnapshotFuzzer;
 import latchkey.tacacs.ConnectionFuzzer;
@@ -37,6 +38,7 @@ class FuzzTest {
         ConnectionFuzzer.class,
         ProxyHeaderFuzzer.class,
         ResponderFuzzer.class,
+        LoginNameFuzzer.class,
         FrameFuzzer.class,
         MessageFuzzer.class,
         ImageFuzzer.class,
