@@ -21,11 +21,15 @@ public final class Results {
       return;
     }
     bytes += record.json().length();
-    while (first.size() > limit
-        || bytes - first.lastEntry().getValue().length() > Search.MAX_BYTES) {
+    while (first.size() > limit || isPastSizeWithoutItsLast()) {
       bytes -= first.pollLastEntry().getValue().length();
       through = first.lastKey();
     }
+  }
+
+  private boolean isPastSizeWithoutItsLast() {
+    return bytes > Search.MAX_BYTES
+        && bytes - first.lastEntry().getValue().length() > Search.MAX_BYTES;
   }
 
   /** Whether a record at this place could still be on the page. */
@@ -44,7 +48,7 @@ public final class Results {
   }
 
   public Found page() {
-    var lines = new StringBuilder();
+    var lines = new StringBuilder((int) bytes + first.size());
     first.values().forEach(json -> lines.append(json).append('\n'));
     return new Found(lines.toString(), Optional.ofNullable(through));
   }

@@ -21,6 +21,9 @@ public record Search(List<Key> keys, Place after, long untilMs, int limit) {
     if (record.timeMs() >= untilMs || record.place().compareTo(after) <= 0) {
       return false;
     }
+    if (keys.isEmpty()) {
+      return true;
+    }
     var lacking = new HashSet<>(keys);
     record.keys(lacking::remove);
     return lacking.isEmpty();

@@ -99,7 +99,7 @@ public record Stored(String json, long timeMs, String server, String run, long s
   }
 
   /** The place of the first quote that is not escaped, or else {@code limit}. */
-  static int endOfValue(String text, int start, int limit) {
+  public static int endOfValue(String text, int start, int limit) {
     for (int quote = start - 1; (quote = text.indexOf('"', quote + 1, limit)) >= 0; ) {
       int escapes = quote;
       while (escapes > start && text.charAt(escapes - 1) == '\\') {

@@ -3,7 +3,6 @@ package latchkey.server.audit;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import latchkey.audit.Batch;
@@ -22,9 +21,10 @@ public final class Remasking {
   private static final JsonMapper JSON =
       JsonMapper.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
 
-  /** A quote inside a value is always escaped, so only a real field looks like this. */
-  private static final Pattern FIELD =
-      Pattern.compile(",\"(\\w++)\":(\"(?:[^\"\\\\]++|\\\\.)*+\")");
+  /** A quote inside a value is always escaped, so only a real field has these. */
+  private static final String BEFORE_NAME = ",\"";
+
+  private static final String BEFORE_VALUE = "\":\"";
 
   /** These say which record it is, and hold no user's text. */
   private static final Set<String> OWN = Set.of("time", "server", "event", "run", "seq");
@@ -46,9 +46,35 @@ public final class Remasking {
   /** A record with nothing to mask keeps its bytes. */
   public String apply(String record) {
     Supplier<Grammar> grammar = () -> grammarOf(record);
-    return FIELD
-        .matcher(record)
-        .replaceAll(field -> Matcher.quoteReplacement(masked(field, grammar)));
+    var changed = new StringBuilder(0);
+    int copied = 0;
+    for (int at = 0; (at = record.indexOf(BEFORE_NAME, at)) >= 0; ) {
+      int name = at + BEFORE_NAME.length();
+      int nameEnd = at = endOfName(record, name);
+      if (nameEnd == name || !record.startsWith(BEFORE_VALUE, nameEnd)) {
+        continue;
+      }
+      int value = nameEnd + BEFORE_VALUE.length();
+      at = Stored.endOfValue(record, value, record.length());
+      if (at < record.length()) {
+        String quoted = record.substring(value - 1, ++at);
+        String masked = masked(record.substring(name, nameEnd), quoted, grammar);
+        if (!masked.equals(quoted)) {
+          changed.append(record, copied, value - 1).append(masked);
+          copied = at;
+        }
+      }
+    }
+    return copied == 0 ? record : changed.append(record, copied, record.length()).toString();
+  }
+
+  private static int endOfName(String record, int start) {
+    int end = start;
+    while (end < record.length()
+        && (record.charAt(end) == '_' || Character.isLetterOrDigit(record.charAt(end)))) {
+      end++;
+    }
+    return end;
   }
 
   private Grammar grammarOf(String record) {
@@ -56,18 +82,16 @@ public final class Remasking {
     return device.find() ? platforms.of(device.group(1)) : Platforms.UNKNOWN;
   }
 
-  private static String masked(MatchResult field, Supplier<Grammar> grammar) {
-    String name = field.group(1);
+  private static String masked(String name, String quoted, Supplier<Grammar> grammar) {
     if (OWN.contains(name)) {
-      return field.group();
+      return quoted;
     }
-    String lead = ",\"" + name + "\":";
     try {
-      String value = valueOf(field.group(2));
+      String value = valueOf(quoted);
       String masked = Redaction.field(name, value, grammar);
-      return masked.equals(value) ? field.group() : lead + JSON.writeValueAsString(masked);
+      return masked.equals(value) ? quoted : JSON.writeValueAsString(masked);
     } catch (JacksonException damaged) {
-      return lead + "\"[damaged]\"";
+      return "\"[damaged]\"";
     }
   }
 
