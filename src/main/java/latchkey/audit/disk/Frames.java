@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class Frames {
   private static final int MAX_CONTENT_BYTES = 256 << 20;
 
+  /** The first buffer is sized by these, since most frames of an index are tiny. */
+  private static final int USUAL_RATIO = 20;
+
+  private static final int LEAST_BYTES = 1024;
+
   /**
    * What a frame holds.
    *
@@ -48,7 +53,9 @@ final class Frames {
 
   private static Content decode(ByteBuffer input, int step) {
     int end = input.limit();
-    var out = ByteBuffer.allocate(Page.BYTES + Page.BYTES / 4);
+    var out =
+        ByteBuffer.allocate(
+            Math.clamp((long) USUAL_RATIO * end, LEAST_BYTES, Page.BYTES + Page.BYTES / 4));
     int length = 0;
     int decoded = 0;
     boolean whole = false;

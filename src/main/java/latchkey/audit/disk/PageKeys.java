@@ -14,9 +14,9 @@ import latchkey.audit.Page;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys that searches have seen in the pages of a file with no index, so that later ones can
- * skip pages. A quiet server's segment has no index for an hour. It is forgotten if memory is
- * short. For any thread.
+ * The keys that searches have seen in the pages of a file, so that later ones can skip pages. A
+ * quiet server's segment has no index for an hour, and a crowd of servers leaves thousands of small
+ * archives. It is forgotten if memory is short. For any thread.
  */
 final class PageKeys {
   /** The sorted 16-bit hashes of a page's keys, when it had this length. */
@@ -40,8 +40,12 @@ final class PageKeys {
             .allMatch(it -> Arrays.binarySearch(seen.hashes, (char) KeyIndex.hash(it)) >= 0);
   }
 
+  boolean knows(Page page) {
+    return seen(page) != null;
+  }
+
   void learn(Page page, byte[] lines) {
-    if (seen(page) != null) {
+    if (knows(page)) {
       return;
     }
     var found = new BitSet(Character.MAX_VALUE + 1);

@@ -60,6 +60,7 @@ final class Scan implements Closeable {
         new ArrayDeque<>(
             catalogue.all().stream()
                 .filter(it -> search.spans(it.extent().oldestMs(), it.extent().newestMs()))
+                .filter(it -> it.mayHave(search.keys()))
                 .map(it -> new Source(it, it.extent().oldestMs()))
                 .sorted(comparingLong(Source::oldestMs))
                 .toList());
@@ -104,6 +105,9 @@ final class Scan implements Closeable {
     try {
       Pages file = volume.open();
       open.put(file, 1);
+      if (!search.keys().isEmpty()) {
+        volume.searched(file);
+      }
       for (Page page : file.with(search.keys())) {
         if (search.spans(page.extent().oldestMs(), page.extent().newestMs())) {
           unread.add(new Unread(volume, file, page));

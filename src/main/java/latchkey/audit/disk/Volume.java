@@ -2,6 +2,7 @@ package latchkey.audit.disk;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -14,8 +15,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
 import latchkey.audit.Extent;
+import latchkey.audit.Key;
 import latchkey.audit.Page;
 import latchkey.audit.Piece;
 import latchkey.audit.Stored;
@@ -32,6 +35,17 @@ final class Volume {
   /** Where the kernel does not say who writes a file, it is whole once it has rested this long. */
   private static final long REST_MS = 600_000;
 
+  /**
+   * The keys of an archive of up to this size are remembered once it has been searched so often.
+   */
+  private static final long SMALL_BYTES = 128 << 10;
+
+  private static final int SEARCHES_BEFORE_LEARNING = 3;
+
+  /** Stands for all of a small archive's pages among its {@link PageKeys}. */
+  private static final Page WHOLE = new Page(-1, 0, Extent.EMPTY);
+
+  private final AtomicInteger searches = new AtomicInteger();
   private volatile Path path;
   private volatile Extent extent = Extent.EMPTY;
   private volatile boolean hasUnnumbered;
@@ -42,7 +56,7 @@ final class Volume {
   private volatile boolean sorted;
   private volatile boolean hasUnreadableEnd;
   private boolean endsMidPage;
-  private PageKeys keys = new PageKeys();
+  private volatile PageKeys keys = new PageKeys();
   private final List<Page> pages = new ArrayList<>();
 
   /** By offset, of the plain pages that nobody else may write. {@link Sums} outlast a restart. */
@@ -284,6 +298,25 @@ final class Volume {
     var sums = new HashMap<Long, Long>();
     checksums.forEach((offset, sum) -> sums.put(offset, sum.getValue()));
     return new UnindexedPages(openFile(), List.copyOf(pages), sums, isCompressed(), keys);
+  }
+
+  /** False only if it is known to lack one of these. It touches no file. */
+  boolean mayHave(List<Key> wanted) {
+    return keys.mayHave(WHOLE, wanted);
+  }
+
+  /** Takes the file that a search for keys has opened. */
+  void searched(Pages file) throws IOException {
+    if (file instanceof Archive
+        && closedBytes <= SMALL_BYTES
+        && searches.incrementAndGet() >= SEARCHES_BEFORE_LEARNING
+        && !keys.knows(WHOLE)) {
+      var lines = new ByteArrayOutputStream();
+      for (Page page : file.with(List.of())) {
+        lines.write(file.read(page));
+      }
+      keys.learn(WHOLE, lines.toByteArray());
+    }
   }
 
   /** Writes the archive that is to take a closed file's place. */

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import latchkey.audit.Batch;
 import latchkey.audit.Extent;
@@ -257,6 +258,43 @@ class SegmentsTest {
 
     assertThat(new Parcels(catalogue).after(new Tail(NAME, 0))).isEmpty();
     assertThat(catalogue.named(NAME)).isSameAs(volume);
+  }
+
+  @Test
+  void searchesSkipWhatEarlierOnesFoundToLackAKeyButNotWhatWasAddedSince() throws IOException {
+    var catalogue = new Catalogue(dir);
+    try (var writer = Executors.newSingleThreadExecutor()) {
+      var room = new Room(dir, _ -> new Space(900, 1000));
+      var inflow = new Inflow(catalogue, room, new Journal(dir), writer);
+      Packer packer = new StreamPacker(NAME, 1 << 30, writer, _ -> {});
+      inflow.append(packer.add(next(5)), false).join();
+      Volume volume = catalogue.named(NAME);
+
+      assertThat(countOf("r7", catalogue)).isZero();
+      try (Pages pages = volume.open()) {
+        assertThat(pages.with(device("r7"))).isEmpty();
+      }
+      inflow.append(packer.add(next(5)), false).join();
+      assertThat(countOf("r7", catalogue)).isOne();
+
+      inflow.append(packer.endPage().orElseThrow(), false).join();
+      inflow.append(packer.seal(false).join(), false).join();
+      for (int number = 1; number <= 10; number++) {
+        assertThat(countOf("r" + number, catalogue)).isOne();
+      }
+      assertThat(volume.mayHave(device("r11"))).isFalse();
+    }
+  }
+
+  private static List<Key> device(String name) {
+    return List.of(new Key(Key.Kind.DEVICE, name));
+  }
+
+  private static long countOf(String device, Catalogue catalogue) throws IOException {
+    var search = new Search(device(device), Place.before(0), Long.MAX_VALUE, 999);
+    try (var scan = new Scan(catalogue, search, Runnable::run)) {
+      return scan.run(System.nanoTime() + Duration.ofMinutes(1).toNanos()).lines().lines().count();
+    }
   }
 
   private Batch next(int count) {
