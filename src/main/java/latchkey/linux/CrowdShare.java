@@ -10,16 +10,16 @@ import org.jspecify.annotations.Nullable;
  * The share of the CPUs that one of hundreds of servers on a machine asks for.
  *
  * <p>With equal shares, a store member that works for all of them gets as little as each one does,
- * and so does a server that answers a whole region. So a server asks for an idle server's share
- * while it starts, and then in proportion to its commands, up to an ordinary process's share. That
- * matters only while CPUs are short.
+ * and so does a server that answers a whole region. So a server asks for half an idle server's
+ * share while it starts, and then in proportion to its commands, up to an ordinary process's share.
+ * That matters only while CPUs are short.
  */
 public final class CrowdShare {
   public static final long PERIOD_MS = 500;
 
   // Nice values. Each step is a fifth less.
   private static final int STARTING = 12;
-  private static final int IDLE = 12;
+  private static final int IDLE = 9;
   private static final int ORDINARY = 0;
 
   /** A start that has taken this long asks for more and more, so that it ends. */
@@ -28,7 +28,7 @@ public final class CrowdShare {
   private static final long MS_PER_STEP = 2000;
 
   /** Up to this many commands a second cost less than a server's own upkeep. */
-  private static final double IDLE_PER_S = 20;
+  private static final double IDLE_PER_S = 40;
 
   /** A new server's code is not compiled yet, so it begins as if it had this many. */
   private static final double COLD_PER_S = 100;
@@ -36,7 +36,7 @@ public final class CrowdShare {
   /** One that runs this late needs more than its commands show, as if it had so many. */
   private static final long LATE_MS = 100;
 
-  private static final double LATE_PER_S = 70;
+  private static final double LATE_PER_S = 100;
 
   private static final double KEPT_PER_PERIOD = 0.93;
 

@@ -110,7 +110,7 @@ public final class StartTurn implements AutoCloseable {
     return address;
   }
 
-  static int[] allowedCpus() {
+  public static int[] allowedCpus() {
     try (var arena = Arena.ofConfined()) {
       MemorySegment mask = arena.allocate(JAVA_LONG, MOST_CPUS / Long.SIZE);
       Linux.checked(

@@ -209,11 +209,14 @@ public final class ServerNode {
     return mirror;
   }
 
-  /** The threads yield the CPU, so that a crowd signing in leaves it to devices. */
+  /**
+   * The threads yield the CPU, so that a crowd signing in leaves it to devices. A crowded server
+   * counts one CPU as its own, but may hash on any that are idle.
+   */
   private static Hashing hashing() {
     Executor pool =
         Executors.newFixedThreadPool(
-            Math.clamp(CPUS / 2, 2, 4),
+            Math.clamp((CROWDED ? StartTurn.allowedCpus().length : CPUS) / 2, 2, 4),
             Priority.lowered(Thread.ofPlatform().daemon().name("passwords-", 0).factory()));
     return new Hashing(pool, Sodium::argon2id);
   }

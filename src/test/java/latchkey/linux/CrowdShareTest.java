@@ -46,7 +46,7 @@ class CrowdShareTest {
     commands.set(1000);
     share.tick(30_700);
 
-    assertThat(asked).containsExactly(12, 5, 5, 8, 11, 7, 0);
+    assertThat(asked).containsExactly(12, 5, 5, 8, 5, 0);
   }
 
   @Test
@@ -64,6 +64,14 @@ class CrowdShareTest {
   @Test
   void aCrowdedServerYieldsMostWhileItStarts() throws Exception {
     assertThat(niceValues("setsid", "--wait")).containsExactly("0", "12", "5");
+  }
+
+  @Test
+  void itYieldsBeforeItsJvmBootsIfItIsLaunchedSo() throws Exception {
+    var launcher = new ArrayList<>(List.of("setsid", "--wait"));
+    launcher.addAll(CrowdShare.launching(List.of()));
+
+    assertThat(niceValues(launcher.toArray(String[]::new))).containsExactly("12", "12", "5");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -23,6 +24,7 @@ import latchkey.audit.disk.Space;
 import latchkey.config.ClusterFolder;
 import latchkey.config.ProcessConfig;
 import latchkey.config.ServerConfig;
+import latchkey.config.Topology;
 import latchkey.consensus.CommittedLevel;
 import latchkey.consensus.CurrentLayout;
 import latchkey.consensus.Surroundings;
@@ -75,13 +77,17 @@ public final class IdleCrowdBenchmark {
     ProcessConfig config = ServerConfig.read(cluster.config(REGION + "-server-0")).process();
     var authority =
         new Authority(CertifiedKey.read(cluster.authorityKey(), cluster.authorityKey()));
+    // The lab's relay between regions has too few descriptors for so many, so they dial directly.
+    var addresses =
+        Topology.read(cluster.dir().resolve("topology.yaml")).members().stream()
+            .collect(toMap(it -> it.identity().id(), it -> it.address().unresolved()));
     var loops = Stream.generate(() -> new NettyLoop("loop")).limit(LOOPS).toList();
     var servers = new ArrayList<Broker>();
     for (int number = 0; number < Integer.parseInt(args[1]); number++) {
       var self = new Identity(REGION + "-server-" + (1000 + number), Identity.Kind.SERVER, REGION);
       var credentials = new Credentials(List.of(authority.certificate()), authority.issue(self));
       Path audit = Files.createTempDirectory(cluster.dir(), self.id());
-      servers.add(start(config, credentials, loops.get(number % LOOPS), audit));
+      servers.add(start(config, addresses, credentials, loops.get(number % LOOPS), audit));
       Thread.sleep(BETWEEN_STARTS);
     }
     Patience.await(
@@ -91,12 +97,13 @@ public final class IdleCrowdBenchmark {
   }
 
   private static Broker start(
-      ProcessConfig config, Credentials credentials, NettyLoop loop, Path audit)
+      ProcessConfig config,
+      Map<String, InetSocketAddress> addresses,
+      Credentials credentials,
+      NettyLoop loop,
+      Path audit)
       throws IOException {
     Identity self = credentials.identity();
-    var addresses =
-        config.peers().entrySet().stream()
-            .collect(toMap(Map.Entry::getKey, peer -> peer.getValue().unresolved()));
     Supplier<TlsLink> links = () -> new TlsLink(loop, credentials, addresses);
     var layouts = new CurrentLayout(config.layout());
     var level = new CommittedLevel();
