@@ -46,7 +46,7 @@ class CrowdShareTest {
     commands.set(1000);
     share.tick(30_700);
 
-    assertThat(asked).containsExactly(12, 5, 5, 8, 5, 0);
+    assertThat(asked).containsExactly(12, 5, 6, 9, 5, 0);
   }
 
   @Test

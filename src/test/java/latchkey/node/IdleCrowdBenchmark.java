@@ -53,12 +53,13 @@ import latchkey.wire.Release;
  * They share this JVM and have no ports. Each has its own certificate, connections, mirror, lease,
  * audit folder and questions for metrics, so the members cannot tell them from whole servers.
  *
- * <p>Its arguments are the lab's folder, the number of servers, and the seconds to measure for.
+ * <p>Its arguments are the lab's folder, the number of servers, and the seconds to measure for. A
+ * server takes about 25 descriptors, so run several of these at once if need be.
  */
 public final class IdleCrowdBenchmark {
   private static final String REGION = "west";
   private static final int LOOPS = 3;
-  private static final Duration BETWEEN_STARTS = Duration.ofMillis(40);
+  private static final Duration BETWEEN_STARTS = Duration.ofMillis(80);
   private static final Duration WARM_UP = Duration.ofSeconds(20);
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
 
@@ -84,7 +85,11 @@ public final class IdleCrowdBenchmark {
     var loops = Stream.generate(() -> new NettyLoop("loop")).limit(LOOPS).toList();
     var servers = new ArrayList<Broker>();
     for (int number = 0; number < Integer.parseInt(args[1]); number++) {
-      var self = new Identity(REGION + "-server-" + (1000 + number), Identity.Kind.SERVER, REGION);
+      var self =
+          new Identity(
+              REGION + "-server-" + ProcessHandle.current().pid() + (1000 + number),
+              Identity.Kind.SERVER,
+              REGION);
       var credentials = new Credentials(List.of(authority.certificate()), authority.issue(self));
       Path audit = Files.createTempDirectory(cluster.dir(), self.id());
       servers.add(start(config, addresses, credentials, loops.get(number % LOOPS), audit));
