@@ -99,21 +99,9 @@ final class Planner {
     return Math.clamp(Math.ceilDiv(2 * cpus, processes), 1, cpus);
   }
 
-  /**
-   * Any one region may get all the load, so its servers share at least half of the machine. With
-   * less, their device threads are full while a third of the CPUs are idle.
-   */
   private static int cpusOf(Identity process, List<Identity> cluster) {
-    if (process.kind() != Kind.SERVER) {
-      return cpusEach(cluster.size() - (isCrowd(cluster) ? serversIn(cluster) - FEW_SERVERS : 0));
-    }
-    long servers =
-        cluster.stream()
-            .filter(it -> it.kind() == Kind.SERVER && it.region().equals(process.region()))
-            .count();
-    return (int)
-        Math.max(
-            cpusEach(cluster.size()), Runtime.getRuntime().availableProcessors() / (2 * servers));
+    boolean besideACrowd = process.kind() != Kind.SERVER && isCrowd(cluster);
+    return cpusEach(cluster.size() - (besideACrowd ? serversIn(cluster) - FEW_SERVERS : 0));
   }
 
   private static boolean isCrowd(List<Identity> cluster) {
