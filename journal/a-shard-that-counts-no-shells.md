@@ -41,6 +41,7 @@ With stops, a login costs 34 µs, or a tenth of a core at the peak. Its profile 
 | A line was closed at its device's home | `MovesTest`: after a move the close succeeded and closed nothing, since lines no longer follow | A listing names its region |
 | A renamed box was found by its last address | A random run renamed and renumbered a Junos box, and its shell was not listed | The whole chain is followed |
 | A row for anybody's shells matched no query for one user | Found while writing its test. `revoke` would have reported nothing after a loss of state | It matches each |
+| A start with no task id, after a stop that matched none, was a further session | A script of an earlier fault sends just that, and its Junos line would never empty | It belongs to that stop for 2 minutes, unless a login came between |
 | RADIUS took a tagged name only if it was current | The independent check had a good token refused, after a mark on its sibling | It also takes the name that came with the token |
 
 ## Tokens and losses

@@ -66,6 +66,9 @@ class SessionListingTest {
   @Test
   void aStopThatOvertakesItsStartEndsItsSession() {
     radius().account(STOP, "A").account(START, "A");
+    Session withNoTask = shard.logIn("alice", junos).account(STOP, "");
+    shard.runFor(3000);
+    withNoTask.account(START, "");
     assertThat(tokens(ALL)).isEmpty();
   }
 

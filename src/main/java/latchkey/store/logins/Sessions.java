@@ -33,6 +33,7 @@ public record Sessions(
 
   private static final int MOST_ENDED = 8;
   private static final int MOST_HEARD = 64;
+  private static final long LATEST_START_MS = 120_000;
 
   public static Sessions of(List<String> started, int untracked) {
     List<String> kept = last(MOST_STARTED, started);
@@ -75,7 +76,7 @@ public record Sessions(
 
   /**
    * Null unless this start's stop has overtaken it. Devices use a task id again, or send none. So a
-   * start that a server heard after the stop needs a task id, and no login in between.
+   * start that a server heard after the stop must come soon, with no login in between.
    */
   @Nullable Sessions overtaken(SessionRecord start, long lastLoginAtMs) {
     int at =
@@ -84,7 +85,8 @@ public record Sessions(
             stop ->
                 RadiusSession.isSame(stop.task(), start.task())
                     && (start.heardAtMs() <= stop.heardAtMs()
-                        || (!stop.task().isEmpty() && lastLoginAtMs <= stop.heardAtMs())));
+                        || (start.heardAtMs() - stop.heardAtMs() <= LATEST_START_MS
+                            && lastLoginAtMs <= stop.heardAtMs())));
     return at == Lists.NOWHERE ? null : withEarly(Lists.without(earlyStops, at));
   }
 
