@@ -4,7 +4,6 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
-import latchkey.feed.Mirror;
 import latchkey.model.Line;
 import latchkey.store.logins.LoginBook;
 import latchkey.wire.FrozenPart;
@@ -19,7 +18,6 @@ final class UpgradingLines extends NamedLines {
   private static final int LINES_PER_MS = 10;
   private static final int MOST_LINES_AT_ONCE = 2500;
 
-  private final Mirror mirror;
   private @Nullable CountedLines counted;
 
   /** See {@link CarryOver}. */
@@ -30,7 +28,6 @@ final class UpgradingLines extends NamedLines {
 
   UpgradingLines(Home home, CountedLines counted, long knownUpTo) {
     super(home);
-    mirror = home.mirror();
     this.counted = counted;
     this.knownUpTo = knownUpTo;
     share(counted.terms().loss());
