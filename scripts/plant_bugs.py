@@ -231,7 +231,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     # The name that a mint offers
     "linux-is-offered-a-sign-in-name": [("feed/NameRules", "platform.looksUpBeforeLogin() ||", "")],
     "nxos-has-no-limit-on-names": [
-        ("store/logins/NamesGiven", "recent.size() >= MOST_IN_A_DAY", "false")
+        ("store/logins/NamesGiven", "had < MOST_IN_A_DAY", "true")
     ],
     # Accounting
     "a-stop-ends-rights": [

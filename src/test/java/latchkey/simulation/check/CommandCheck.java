@@ -101,8 +101,8 @@ record CommandCheck(Judge judge, Names names, Lines lines) {
   private boolean hasACause(Attempt<?> denial, Login login) {
     return switch (denial.outcome()) {
       case STALE -> true;
-      case REVOKED, BARRED -> lines.mayBeMoved(login, denial) || lines.mayBeRevoked(login, denial);
-      case NO_LOGIN ->
+      // A login that was forgotten gets the answer of whichever is left on its line.
+      case REVOKED, BARRED, NO_LOGIN ->
           lines.mayBeMoved(login, denial)
               || lines.mayBeRevoked(login, denial)
               || lines.mayBeForgotten(login, denial.endedMs());
