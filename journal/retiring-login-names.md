@@ -48,7 +48,13 @@ Interleaving mints, redemptions, lags and lost disks with those changes would re
 view so far could have taken, under every name, with a token from any earlier view. A revoked shell runs if any of them is live on its line. That covers whatever a shard
 may lose, regain or move in a growth. A local lock appears as the mark that settles it.
 
-FIGURES
+| Changes | Histories | Time on four CPUs | Result |
+|---|---|---|---|
+| 2, in the test suite | 5,280 | about 12 s, with the rules taken out | Nothing wrong |
+| 3, with `-Dchanges=3` | 119,642 | 39 s with the build | Nothing wrong |
+| 4 | 1,979,302 from the eight starts that finished | 4 min | No revoked shell ran. Two IOS starts stopped at the refused name above |
+
+The runs of 3 and 4 changes were made before the last two mends in the table.
 
 Each of 14 rules is also taken out in turn, and the search must then find a revoked shell that runs. Each needs at most three changes.
 

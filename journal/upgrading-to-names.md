@@ -25,3 +25,15 @@ principal too, because the rules for a moved port read that.
   abandoned change blocking the upgrade long after all faults had ended. The check now compares the index plus the number of staged changes, which a drop leaves alone.
 - I first took every older cluster through level 4, for its fuller listing. From level 1 that converts spent codes by the old rule, which can refuse every
   engineer's next code. Level 1 now goes straight to 5. Its listing gave at most 100 bars without a login, so for the survey it gives one for each user.
+
+## What `UpgradeIT` found
+
+A `linux` host is offered the plain name if it seems to be a stock `sshd`, which uses only RADIUS. The load's hosts use both protocols, and over TACACS+ a retired plain name is refused.
+
+| The host seems to be one if | Wrong denials in one run |
+|---|---|
+| Its last login came over RADIUS | 57 |
+| All its logins since the commit did | 1 |
+
+So the carry-over now notes which hosts had used TACACS+. Level 4 keeps no such fact, but it has open lines, and a clock that only a prompt start over TACACS+ proves.
+A host with neither can still be refused once.

@@ -311,7 +311,7 @@ class OperatorCommandsIT {
         port.answer(request, Code.DISCONNECT_ACK);
         sessions.add(request.packet().text(Attribute.ACCT_SESSION_ID));
       }
-      assertThat(sessions).containsOnly("E", "F");
+      assertThat(sessions).as("the id of a stopped session is not kept").containsOnly("", "F");
       awaitAudit("west", "\"disconnect\",\"outcome\":\"ok\"", open);
     }
   }

@@ -3,6 +3,8 @@ package latchkey.store;
 import static latchkey.store.Shard.JUMP_HOST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import latchkey.feed.Delta;
 import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.LoginName;
@@ -10,6 +12,7 @@ import latchkey.model.Platform;
 import latchkey.model.Subject;
 import latchkey.store.Shard.Session;
 import latchkey.testing.KnownIssue;
+import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +31,18 @@ class LinuxOffersTest {
     shard.logInOverRadius(shard.signIn("bob"), host, "1");
 
     assertThatAlicesOfferedNameWorks();
+  }
+
+  @Test
+  void ifItUsedTacacsBeforeTheUpgrade() {
+    var old = new Shard(Feature.LOGIN_NAMES.level() - 1);
+    Device box = old.put("host", "192.0.2.3", Platform.LINUX);
+    old.logIn("bob", box).start().stop();
+    old.take(new Delta.Upgraded(Level.NEWEST, List.of(Subject.principal("alice")), false));
+    old.logInOverRadius(old.signIn("bob"), box, "1");
+
+    Session session = old.mint("alice", box);
+    assertThat(session.redeem(session.given, JUMP_HOST).refusal()).isEmpty();
   }
 
   @Test

@@ -43,6 +43,14 @@ public record Offers(EntryTable table, View view) {
     }
   }
 
+  /** The device is known to have used TACACS+ before the upgrade. */
+  public void usedTacacs(String name) {
+    Device device = view.estate().devices().get(name);
+    if (device != null && device.platform().looksUpBeforeLogin()) {
+      table.put(new RadiusHost(RadiusHost.lineOf(name), false), EntryTable.Shelf.NEEDED);
+    }
+  }
+
   private @Nullable RadiusHost hostOf(String device) {
     return table.get(RadiusHost.class, RadiusHost.lineOf(device));
   }

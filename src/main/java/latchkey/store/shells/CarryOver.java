@@ -12,6 +12,7 @@ import latchkey.model.RadiusSession;
 import latchkey.model.Refusal;
 import latchkey.store.logins.LoginBook;
 import latchkey.store.logins.Note;
+import latchkey.store.logins.Offers;
 import latchkey.store.logins.Row;
 
 /**
@@ -61,6 +62,10 @@ public final class CarryOver {
       left -= 1 + device.coarse.size();
       if (isListed(device)) {
         noteCoarseShells(device);
+        // Only a start over TACACS+ proves a clock, and nothing else of its shell is kept for long.
+        if (device.clocks.stream().anyMatch(clock -> clock.startS() != 0)) {
+          noteTacacs(device);
+        }
       }
       device.coarse.clear();
     }
@@ -100,6 +105,9 @@ public final class CarryOver {
       return;
     }
     Line line = tracked.line();
+    if (!line.isOverRadius()) {
+      noteTacacs(device);
+    }
     boolean barred = line.kind() != LineKind.UNASKED && isBarred(device, line, state);
     var rows = new ArrayList<Row>();
     LineLogins logins = state.logins();
@@ -164,6 +172,10 @@ public final class CarryOver {
         left--;
       }
     }
+  }
+
+  private void noteTacacs(DeviceLines device) {
+    new Offers(book.table(), table.mirror.view()).usedTacacs(device.key.name());
   }
 
   private void noteCoarseShells(DeviceLines device) {
