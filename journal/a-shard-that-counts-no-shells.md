@@ -42,6 +42,8 @@ With stops, a login costs 34 µs, or a tenth of a core at the peak. Its profile 
 | A renamed box was found by its last address | A random run renamed and renumbered a Junos box, and its shell was not listed | The whole chain is followed |
 | A row for anybody's shells matched no query for one user | Found while writing its test. `revoke` would have reported nothing after a loss of state | It matches each |
 | A start with no task id, after a stop that matched none, was a further session | A script of an earlier fault sends just that, and its Junos line would never empty | It belongs to that stop for 2 minutes, unless a login came between |
+| A stop that waited for its batch came after the next login, so the line never seemed empty | On a lab, a mark on the ended login disconnected the good one | Logins that came after a server heard the stop are left out of that. A request that may end good shells waits 1 s for records |
+| A login stayed listed after its own stop, if its port had over 256 sessions | On a lab, a second request then ended 269 good shells | Its Class unlists it |
 | RADIUS took a tagged name only if it was current | The independent check had a good token refused, after a mark on its sibling | It also takes the name that came with the token |
 
 ## Tokens and losses

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import java.util.stream.IntStream;
 import latchkey.model.Device;
 import latchkey.model.Platform;
+import latchkey.model.Prefix;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.store.Shard.Session;
@@ -73,7 +74,12 @@ class LoginBudgetTest {
   @Test
   void tooManyNotesBecomeOneForTheirDevice() {
     shard.logInPlainly("bob", box);
-    shard.logInPlainly("alice", box);
+    shard.runFor(5000);
+    for (int at = 1; at <= 1000; at++) {
+      shard.logInPlainly(
+          "alice", shard.put("box-" + at, Prefix.ofIpv4(at).toString(), Platform.EOS));
+    }
+    shard.runFor(5000);
     logInFrom("a");
     shard.runFor(4 * LIFETIME_MS);
 

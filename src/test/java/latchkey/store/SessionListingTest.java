@@ -92,7 +92,32 @@ class SessionListingTest {
   }
 
   @Test
-  void butNotBesideAGoodLoginOnItsPort() {
+  void aLoginThatOvertakesTheLastStopLeavesNoEarlierOneListed() {
+    Session ended = radius();
+    Session next = radius();
+    ended.account(START, "A").account(STOP, "A");
+    assertThat(tokens(ALL)).containsExactly(next.token());
+  }
+
+  @Test
+  void aLoginWhoseStartWasLostStaysListedAfterALaterOneHasStopped() {
+    Session open = radius();
+    Session later = radius().account(START, "B");
+    shard.runFor(1000);
+    later.account(STOP, "B");
+    assertThat(tokens(ALL)).contains(open.token());
+  }
+
+  @Test
+  void aStopWithItsClassUnlistsItsLoginOnTheMostCrowdedPort() {
+    IntStream.range(0, 300).forEach(at -> radius().account(START, "S" + at));
+    Session last = radius();
+    last.account(START, last.classed("A")).account(STOP, last.classed("A"));
+    assertThat(tokens(ALL)).isNotEmpty().doesNotContain(last.token());
+  }
+
+  @Test
+  void aStoppedLoginIsNotOfferedBesideAGoodLoginOnItsPort() {
     Session stopped = radius().account(STOP, "A");
     radius();
     shard.revoke(stopped.token());

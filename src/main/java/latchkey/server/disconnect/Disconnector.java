@@ -10,6 +10,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import latchkey.feed.View;
 import latchkey.model.Device;
@@ -60,6 +61,9 @@ public final class Disconnector implements AutoCloseable {
 
   /** A listing that took longer, as if this server was paused, proves nothing of a port. */
   private static final long OLDEST_LISTING_MS = 1000;
+
+  /** A start or a stop that is still in a batch may make it needless to end good shells. */
+  private static final Duration RECORDS_ON_THEIR_WAY = Duration.ofSeconds(1);
 
   private final Broker broker;
   private final String processId;
@@ -207,6 +211,9 @@ public final class Disconnector implements AutoCloseable {
     Device device = request.device();
     Due due = request.covers().getFirst();
     Line line = due.key().line();
+    if (due.besideGoodLogins() && due.key().session().isEmpty()) {
+      LockSupport.parkNanos(RECORDS_ON_THEIR_WAY.toNanos());
+    }
     List<String> users = line.loginName().spellingsOn(device.platform());
     Exchange.Result result =
         Exchange.firstAnswer(

@@ -12,6 +12,9 @@ import latchkey.store.tables.Lists;
  * except by a RADIUS Class. So a login stays listed until every session of its line has stopped.
  */
 final class Accounting {
+  /** How far a server's idea of the group time may be ahead of a shard's. */
+  private static final long CLOCK_SLACK_MS = 100;
+
   private Accounting() {}
 
   /** {@code index} is the shard's mark index. */
@@ -77,7 +80,23 @@ final class Accounting {
         log.with(
             waiting == Lists.NOWHERE ? log.rows() : counting(log.rows(), waiting, -1),
             matched != null ? matched : log.sessions().awaitingTheStartOf(stop));
-    return after.open() == 0 ? after.allStopped() : withoutTheLoginOf(after, stop.task());
+    if (after.open() == 0) {
+      return after.allStopped();
+    }
+    return wasEmptiedBy(stop, after)
+        ? after.with(
+            after.rows().stream().map(row -> row.unstarted() > 0 ? row : row.asStopped()).toList(),
+            after.sessions())
+        : withoutTheLoginOf(after, stop.task());
+  }
+
+  /** Whether all that is left is logins which overtook this stop, as it waited for its batch. */
+  private static boolean wasEmptiedBy(SessionRecord stop, LineLog after) {
+    return after.sessions().count() == 0
+        && after.rows().stream()
+            .allMatch(
+                row ->
+                    row.unstarted() == 0 || row.terms().atMs() > stop.heardAtMs() - CLOCK_SLACK_MS);
   }
 
   /** Unlists the login that a Class names, if each session that is left is plainly another's. */
@@ -90,7 +109,6 @@ final class Accounting {
     Minted token = row.tokenOn(log.line());
     boolean mayBeOpen =
         row.unstarted() > 0
-            || log.sessions().untracked() > 0
             || log.sessions().started().stream()
                 .anyMatch(it -> !RadiusSession.namesAToken(it) || RadiusSession.isOf(it, token));
     return mayBeOpen

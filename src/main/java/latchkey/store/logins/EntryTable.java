@@ -35,7 +35,9 @@ public final class EntryTable {
     STOPPED,
     /** Lines that may have sessions, and whose logins have all expired. */
     EXPIRED,
-    NOTES
+    NOTES,
+    /** Expired lines that a Disconnect-Request can reach. */
+    DISCONNECTABLE
   }
 
   /**

@@ -203,10 +203,14 @@ public final class LoginBook {
     }
   }
 
-  static EntryTable.Shelf shelfOf(Entry entry, long nowMs) {
+  EntryTable.Shelf shelfOf(Entry entry, long nowMs) {
     return switch (entry) {
       case LineLog log when log.open() == 0 -> EntryTable.Shelf.STOPPED;
-      case LineLog log when log.newest(Row.Terms::untilMs) <= nowMs -> EntryTable.Shelf.EXPIRED;
+      case LineLog log when log.newest(Row.Terms::untilMs) <= nowMs ->
+          log.line().isOverRadius()
+                  && mirror.view().estate().recipientFor(log.line(), mirror.level()) != null
+              ? EntryTable.Shelf.DISCONNECTABLE
+              : EntryTable.Shelf.EXPIRED;
       case Note note when !note.line().user().isEmpty() -> EntryTable.Shelf.NOTES;
       default -> EntryTable.Shelf.NEEDED;
     };

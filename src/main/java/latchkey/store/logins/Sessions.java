@@ -55,8 +55,10 @@ public record Sessions(
   }
 
   Sessions starting(String task) {
-    int overflow = started.size() < MOST_STARTED ? 0 : 1;
-    return with(last(MOST_STARTED, Lists.plus(started, task)), untracked + overflow, gone);
+    // A Disconnect-Request needs its session's id.
+    int most = RadiusSession.namesAToken(task) ? 4 * MOST_STARTED : MOST_STARTED;
+    int overflow = Math.max(0, started.size() + 1 - most);
+    return with(last(most, Lists.plus(started, task)), untracked + overflow, gone);
   }
 
   /** Null unless a session with this task awaits its stop. */

@@ -17,6 +17,7 @@ public final class Upkeep {
   private static final long REST_MS = 1000;
   private static final int VISITS_PER_STEP = 250;
   private static final int DROPS_PER_STEP = 1000;
+  private static final int LEAST_FOR_DISCONNECTS = 1000;
 
   private final LoginBook book;
   private final EntryTable table;
@@ -57,6 +58,7 @@ public final class Upkeep {
       nextPassAtMs = visitedUpTo == 0 ? nowMs + REST_MS : 0;
     }
     trim(EntryTable.Shelf.EXPIRED, judge, oldestMint);
+    trim(EntryTable.Shelf.DISCONNECTABLE, judge, oldestMint);
     trim(EntryTable.Shelf.STOPPED, judge, oldestMint);
     trim(EntryTable.Shelf.NOTES, judge, oldestMint);
   }
@@ -82,8 +84,7 @@ public final class Upkeep {
             && log.newest(Row.Terms::untilMs) <= nowMs
             && mayDrop(log, nowMs, oldestMint)) {
           table.remove(log);
-        } else if (log.closeSaw() != stored.closeSaw()
-            || LoginBook.shelfOf(log, nowMs) != it.shelf()) {
+        } else if (log.closeSaw() != stored.closeSaw() || book.shelfOf(log, nowMs) != it.shelf()) {
           book.keep(log, nowMs);
         }
       }
@@ -100,8 +101,11 @@ public final class Upkeep {
   }
 
   private void trim(EntryTable.Shelf shelf, Judge judge, long oldestMint) {
+    boolean forDisconnects =
+        shelf == EntryTable.Shelf.DISCONNECTABLE || shelf == EntryTable.Shelf.NOTES;
+    long most = forDisconnects ? Math.max(budget, LEAST_FOR_DISCONNECTS) : budget;
     for (int left = DROPS_PER_STEP; left > 0; ) {
-      Entry first = table.firstOver(budget, shelf);
+      Entry first = table.firstOver(most, shelf);
       if (first == null
           || (first instanceof LineLog log && !mayDrop(log, judge.nowMs(), oldestMint))) {
         return;
