@@ -18,16 +18,6 @@ class RevivedShellsTest {
   private Shard shard = new Shard(Shard.COUNTING);
   private Device leaf = shard.put("leaf", "192.0.2.1", Platform.EOS);
 
-  /** For a user with a mark, so long after the first moment of a minute. */
-  private static long nameAfterARebuild(long afterMs) {
-    var rebuilt = new Shard(Shard.COUNTING);
-    Device box = rebuilt.put("leaf", "192.0.2.1", Platform.EOS);
-    rebuilt.runFor(afterMs);
-    rebuilt.state.enterEra(1);
-    rebuilt.revoke(rebuilt.mint("alice", box).token());
-    return rebuilt.mint("alice", box).given;
-  }
-
   @Test
   void aLogoutReachesAShellAfterEarlierLoginsHaveLostTheirNames() {
     assertLogoutsEndTheLastOf(LineLogins.MAX_NAMED + 4, 0);
@@ -57,10 +47,5 @@ class RevivedShellsTest {
     shard.take(new Delta.Marked(runs.stream().map(it -> Mark.logOut(it.signIn)).toList()));
 
     assertThat(runs.getLast().command()).isPresent();
-  }
-
-  private void assertOutlastsTheNextLogin(Session revoked) {
-    shard.logIn("alice", leaf);
-    assertThat(revoked.command()).isPresent();
   }
 }

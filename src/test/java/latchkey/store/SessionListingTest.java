@@ -10,8 +10,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import latchkey.feed.Delta;
 import latchkey.model.Device;
 import latchkey.model.Edit;
+import latchkey.model.Line;
 import latchkey.model.Platform;
 import latchkey.model.Subject;
 import latchkey.store.Shard.Session;
@@ -110,7 +112,8 @@ class SessionListingTest {
 
   @Test
   void aStopWithItsClassUnlistsItsLoginOnTheMostCrowdedPort() {
-    IntStream.range(0, 300).forEach(at -> radius().account(START, "S" + at));
+    Session busy = radius();
+    IntStream.range(0, 1100).forEach(at -> busy.account(START, busy.classed("S" + at)));
     Session last = radius();
     last.account(START, last.classed("A")).account(STOP, last.classed("A"));
     assertThat(tokens(ALL)).isNotEmpty().doesNotContain(last.token());
@@ -195,6 +198,19 @@ class SessionListingTest {
     shard.runFor(2000);
     shard.revoke(ALICE);
     assertThat(tokens(LoginQuery.UNSTOPPABLE)).containsExactly(good.token());
+  }
+
+  @Test
+  void aCloseHidesNoUnstoppableShellThatItDoesNotVouchFor() {
+    Session plain = radius();
+    Session tagged = shard.mint("alice", shard.put("nexus", "192.0.2.2", Platform.NXOS));
+    tagged.redeem(Line.overRadius("nexus", "", tagged.line.loginName(), "1"));
+    shard.revoke(ALICE);
+
+    shard.take(new Delta.Closed(List.of(), true, shard.state.mirror.index()));
+    assertThat(tokens(TO_DISCONNECT)).containsExactly(plain.token(), tagged.token());
+    shard.closeNamesOf(ALICE);
+    assertThat(tokens(TO_DISCONNECT)).containsExactly(tagged.token());
   }
 
   @Test

@@ -254,10 +254,6 @@ public final class StepCost {
     return new Digest(random.nextLong(), random.nextLong());
   }
 
-  private static byte[] encode(StoreCommand command) {
-    return StoreCommand.CODEC.encode(command);
-  }
-
   private static long liveHeap() {
     ManagementFactory.getMemoryMXBean().gc();
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();

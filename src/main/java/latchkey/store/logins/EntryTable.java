@@ -312,6 +312,7 @@ public final class EntryTable {
     return shelves.computeIfAbsent(shelf, _ -> new NumberedTable<>());
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private Shelved open(byte[] packed) {
     if (packed != lastPacked) {
       lastOpened = CODEC.decode(Arrays.copyOfRange(packed, Head.BYTES, packed.length));

@@ -124,7 +124,8 @@ public record Judge(View view, long nowMs, long doubts, boolean lostTheUpgrade) 
   }
 
   public boolean isClosed(Note note) {
-    return closeSaw(note.line()) > note.closeSaw();
+    long sinceIndex = note.line().user().isEmpty() ? -1 : note.sinceIndex();
+    return closeSaw(note.line(), sinceIndex) > note.closeSaw();
   }
 
   /** An admin's close vouches that the logins which had no rights by then have no shells. */
@@ -134,13 +135,18 @@ public record Judge(View view, long nowMs, long doubts, boolean lostTheUpgrade) 
     if (saw <= log.closeSaw()) {
       return log;
     }
+    if (!line.loginName().isPlain() && (log.advised() || line.kind() == LineKind.UNASKED)) {
+      return log.pastTheClose(saw); // The admin looked for plain names, and these shells may go on.
+    }
     boolean denied = verdict(log).refusal() != null;
     var rows = new ArrayList<Row>();
     Sessions sessions = log.sessions();
     for (Row row : log.rows()) {
       Minted token = row.tokenOn(line);
+      long rowSaw = closeSaw(line, row.terms().index());
       if ((!denied && isLive(log, row))
-          || Math.max(row.terms().index(), changedAt(line, token)) > saw) {
+          || rowSaw <= log.closeSaw()
+          || Math.max(row.terms().index(), changedAt(line, token)) > rowSaw) {
         rows.add(row);
         continue;
       }
@@ -162,6 +168,13 @@ public record Judge(View view, long nowMs, long doubts, boolean lostTheUpgrade) 
   private long changedAt(Line line, Minted token) {
     long endedAt = view.retirements().ofDevice(line.device()).endedAt();
     return Math.max(retiredAt(line), Math.max(endedAt, view.marks().loggedOutAt(token.signIn())));
+  }
+
+  /** A close of the era is only about logins from before it. */
+  private long closeSaw(Line line, long loginIndex) {
+    return loginIndex < view.retirements().era().retiredAt()
+        ? closeSaw(line)
+        : view.names().closeSaw(line.user(), line.device());
   }
 
   private long retiredAt(Line line) {

@@ -292,7 +292,7 @@ public final class LoginBook {
       Line other = log.line();
       boolean samePort =
           line.isOverRadius() || (!other.equals(line) && other.onBox("").equals(line.onBox("")));
-      if (samePort && log.sureIn() == doubts && mayShareABox(other, line)) {
+      if (samePort && log.sureIn() == doubts && mayShareABox(line, other)) {
         keep(log.asSureIn(LineLog.IN_DOUBT), nowMs);
       }
     }

@@ -50,7 +50,9 @@ public final class CarryOver {
    */
   public long move(int most, long fromDevice) {
     int left = most;
-    for (List<TrackedLine> first; left > 0 && !(first = table.linesAfter(0, 1)).isEmpty(); ) {
+    for (var first = table.linesAfter(0, 1);
+        left > 0 && !first.isEmpty();
+        first = table.linesAfter(0, 1)) {
       TrackedLine tracked = first.getFirst();
       left -= Math.max(1, moveBeside(tracked.line()));
       remove(tracked); // It may be of a former record.

@@ -48,7 +48,7 @@ public final class LineIndex<T> {
   }
 
   public boolean isEmpty() {
-    return without == null || with == null ? size == 0 : without.isEmpty() && with.isEmpty();
+    return (without == null || with == null) ? size == 0 : (without.isEmpty() && with.isEmpty());
   }
 
   public @Nullable T find(int key, Predicate<T> wanted) {

@@ -103,9 +103,9 @@ final class Names {
         || !isAlways(device, span, Names::sharesLines)) {
       return false;
     }
-    return login.hasThePlainName() || login.hasTheStandingName()
+    return (login.hasThePlainName() || login.hasTheStandingName())
         ? retirements.surelyRetireTheStandingName(login.principal(), device, span)
-        : isSurelyASignInName(login) && retirements.surelyRetireTheSignInName(login.mint(), span);
+        : (isSurelyASignInName(login) && retirements.surelyRetireTheSignInName(login.mint(), span));
   }
 
   /** A mint that failed may have counted too, if it had time to reach the shard. */
