@@ -9,3 +9,4 @@ The first strict run caught `denial-server-that-runs-in-bursts.py`: at 3 ms in e
 It failed with a refusal that had no cause, and looked like a local lock that had followed a rename. The rename was 38 s old, and played no part.
 The locked device's record was removed just after the lock, so its box fell into the network around it, and the lock rightly passed to that one address of the network.
 The checker knew a box's own records only. It had accepted such a lock only when another box of that network happened to move. It now accepts one that holds exactly the removed box.
+With only that change, the seed is clean at a7b024c6. Of the 600 seeds from 101692090, one still fails there, for another reason: in 101692412 a plain name did not come back.

@@ -92,6 +92,10 @@ class LocalLockIT {
           .filteredOn(record -> record.contains("local_lock"))
           .hasSize(4);
       assertThat(fleet.logIn("job-0", router, "tty2")).isEqualTo("yes");
+
+      assertThat(fleet.logIn("job-0", fleet.device("west-junos-0"), "")).isEqualTo("yes");
+      Path leaver = Files.writeString(dir.resolve("leaver.yaml"), "remove: {principals: [job-0]}");
+      assertThat(inWest(0, "apply", leaver)).contains("revoke principal:job-0", "west-junos-0");
     }
   }
 
