@@ -5,8 +5,22 @@
 In a storm of 56 servers on six CPUs the first answered after 15 s and the last after 69, because all starts shared the CPUs and so all ended late. Thirty seconds later 36 of them rewrote their whole snapshot at once.
 The targets were 1.0 CPU-seconds for a start with `crowded.options`, from 1.7, and 0.15 for a rewrite, from 1.4.
 
-The figures below are of one server on two CPUs of a busy virtual machine, with 45,000 devices, 8,200 principals and a million marks. That machine was quicker than the one that set the targets: on it release 0.4.0 took 1.24 to 1.39 and 0.82 to 0.95.
-Its speed drifted by a fifth within minutes, so only the table of flags, whose variants alternated, resolves small differences.
+The figures below are of one server on two CPUs of a busy virtual machine, with 45,000 devices, 8,200 principals and a million marks.
+Its speed drifted by a fifth within minutes, so only the tables whose variants alternated resolve small differences.
+
+## All of it
+
+Five alternating starts of each, until the API was open too, as the median and the range in CPU-seconds. The newer build's crowded flags include the native accessor below.
+
+| | 0.4.0 | ef5f4e3d |
+|---|---|---|
+| Crowded flags, from a snapshot | 1.74 (1.38 to 1.82) | 1.30 (1.10 to 1.47) |
+| The same with `-XX:-AOTReplayTraining` | 1.54 (1.43 to 1.75) | 1.05 (0.98 to 1.13) |
+| Crowded flags, with no snapshot | 1.78 (1.74 to 2.05) | 1.50 (1.42 to 1.69) |
+| Default flags, from a snapshot | 3.34 (2.90 to 3.46) | 2.82 (2.74 to 3.13) |
+| Default flags, with no snapshot | 3.43 (3.18 to 4.20) | 2.81 (2.68 to 2.95) |
+| A rewrite, crowded flags | 0.99 (0.89 to 1.02) | 0.18 (0.17 to 0.19) |
+| A rewrite, default flags | 0.50 (0.47 to 0.68) | 0.21 (0.18 to 0.21) |
 
 ## A rewrite
 
@@ -41,7 +55,7 @@ It is the form of an image from level 5, so a server with no snapshot gains too.
 | The collector | 100 to 111 | 60 to 67 |
 | MB, from a snapshot and from the witness | 139, 157 | 128, 140 |
 
-**The whole start did not get measurably cheaper**: 1.33 to 1.43 against 1.24 to 1.39, two minutes apart, with every unrelated thread a fifth slower. We had expected 0.3 s, and by the threads it is about 0.15.
+**At first the whole start seemed no cheaper**: 1.33 to 1.43 against 1.24 to 1.39, two minutes apart, with every unrelated thread a fifth slower. We had expected 0.3 s, and by the threads it is about 0.15.
 
 Two things had to become fixed. A prefix's hash code is now spelt out, because Java does not promise a record's. And an estate remembers every prefix length that it ever had, so two members would have cut different images of one view. Each bucket now names its own lengths.
 A member or a restore that reads an image from a file still decodes all of it at once, so that it refuses a bad one.
