@@ -4,6 +4,8 @@ Fifteen of the sixteen scripts of known issues were marked as depending on timin
 
 The first strict run caught `denial-server-that-runs-in-bursts.py`: at 3 ms in each 400, the server permitted all 400 commands. In the next run it denied 211. The script now also tries 3 ms in 1,000 and in 2,000, which in that run denied 66 and 5.
 
+It also caught `denial-ended-login-bars-the-next-one.py`, which did not show. That and the other scripts about counted shells leave the list with the count itself.
+
 ## Seed 101696349 of release 0.4.0
 
 It failed with a refusal that had no cause, and looked like a local lock that had followed a rename. The rename was 38 s old, and played no part.
