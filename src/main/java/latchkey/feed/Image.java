@@ -23,6 +23,7 @@ import latchkey.model.PackedEstate;
 import latchkey.model.Prefix;
 import latchkey.wire.Codec;
 import latchkey.wire.Level;
+import latchkey.wire.MalformedException;
 import latchkey.wire.Since;
 
 /**
@@ -180,6 +181,9 @@ public final class Image {
     }
 
     void add(Page.Part part) {
+      if (Codec.levelOf(part.bytes()) > level) {
+        throw new MalformedException("a part is of a higher level than its image");
+      }
       switch (CODEC.decode(part.bytes())) {
         case Content.Horizon content -> head = content;
         case Content.Edits content -> content.edits().forEach(editor::apply);

@@ -1,6 +1,7 @@
 package latchkey.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Random;
@@ -13,6 +14,7 @@ import latchkey.model.Platform;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
 import latchkey.wire.Level;
+import latchkey.wire.MalformedException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -35,6 +37,13 @@ class PackedImageTest {
   @Test
   void everyKindOfRecordComesThrough() {
     Sample.checkHeldBy(throughAnImage(sample()).view());
+  }
+
+  @Test
+  void aPartOfAHigherLevelThanItsImageIsRefused() {
+    var parts = List.of(new Image(View.EMPTY).part(0), new Image(sample().view()).part(1));
+
+    assertThatThrownBy(() -> Image.assemble(parts)).isInstanceOf(MalformedException.class);
   }
 
   @ParameterizedTest
