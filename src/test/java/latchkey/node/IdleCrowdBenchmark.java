@@ -59,7 +59,7 @@ import latchkey.wire.Release;
 public final class IdleCrowdBenchmark {
   private static final String REGION = "west";
   private static final int LOOPS = 3;
-  private static final Duration BETWEEN_STARTS = Duration.ofMillis(80);
+  private static final Duration BETWEEN_STARTS = Duration.ofMillis(200);
   private static final Duration WARM_UP = Duration.ofSeconds(20);
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
 
