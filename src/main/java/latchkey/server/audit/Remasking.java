@@ -50,7 +50,8 @@ public final class Remasking {
     int copied = 0;
     for (int at = 0; (at = record.indexOf(BEFORE_NAME, at)) >= 0; ) {
       int name = at + BEFORE_NAME.length();
-      int nameEnd = at = endOfName(record, name);
+      int nameEnd = endOfName(record, name);
+      at = nameEnd;
       if (nameEnd == name || !record.startsWith(BEFORE_VALUE, nameEnd)) {
         continue;
       }
