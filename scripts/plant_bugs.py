@@ -230,15 +230,13 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     ],
     # The name that a mint offers
     "linux-is-offered-a-sign-in-name": [("feed/NameRules", "platform.looksUpBeforeLogin() ||", "")],
-    "nxos-has-no-limit-on-names": [
-        ("store/logins/NamesGiven", "had < MOST_IN_A_DAY", "true")
-    ],
+    "nxos-has-no-limit-on-names": [("store/logins/NamesGiven", "had < MOST_IN_A_DAY", "true")],
     # Accounting
     "a-stop-ends-rights": [
         (
-            "store/logins/LoginBook",
-            "return log == null ? Judge.Verdict.NO_LOGIN",
-            "return log == null || log.open() == 0 ? Judge.Verdict.NO_LOGIN",
+            "store/logins/Accounting",
+            "? after.allStopped()",
+            "? after.with(List.of(), Sessions.NONE)",
         )
     ],
     "any-stop-empties-a-listing": [("store/logins/Accounting", "after.open() == 0 ?", "true ?")],
@@ -265,6 +263,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
 # These need a record, a delay or a fault that the random runs seldom or never have.
 SCENARIOS = {
     "a-close-waits-for-no-region": "LoginNamesTest",
+    "any-stop-empties-a-listing": "RecordsTest",
     "nxos-has-no-limit-on-names": "LoginNamesTest",
     "a-new-record-inherits-nothing": "LoginNamesTest",
     "a-restore-leaves-no-doubt": "ReplacedUnseenTest",

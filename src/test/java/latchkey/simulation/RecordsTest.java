@@ -24,6 +24,7 @@ import latchkey.model.Platform;
 import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Habits;
 import latchkey.simulation.world.Holder;
+import latchkey.simulation.world.Listing;
 import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Shell;
@@ -125,6 +126,19 @@ class RecordsTest {
 
     assertThat(Stream.of(later, expired, loggedOut).map(shell -> shell.run(COMMAND)))
         .containsExactly(PERMITTED, NO_LOGIN, NO_LOGIN);
+  }
+
+  @InWorlds
+  void anotherSessionsStopLeavesAnOpenJunosShellListed(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    Device junos = Population.device(WEST, Platform.JUNOS);
+    Shell open = west.logIn(BACKUP, junos);
+    assertThat(west.logIn(BACKUP, junos).stop()).isEqualTo(DONE);
+    world.runFor(ofSeconds(2));
+
+    assertThat(Listing.tokensOf(BACKUP, west.server()))
+        .contains(open.mint().attempt().value().id());
   }
 
   @InWorlds

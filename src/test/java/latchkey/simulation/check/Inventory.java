@@ -26,7 +26,7 @@ final class Inventory {
           address,
           _ ->
               records.values().stream()
-                  .filter(it -> it.addresses().stream().anyMatch(own -> own.contains(address)))
+                  .filter(it -> covers(it, address))
                   .max(Comparator.comparingInt(it -> it.prefix().length())));
     }
 
@@ -106,13 +106,17 @@ final class Inventory {
     return stepsIn(span).anyMatch(step -> step.ends(name));
   }
 
-  /** Whether a box that has had this record has been in two regions up to this index. */
+  /** Whether an address within this record's has been in two regions up to this index. */
   boolean changesRegion(String name, long index) {
     var span = new Span(0, index);
     return addresses.stream()
-        .filter(address -> in(span).anyMatch(version -> version.nameAt(address).equals(name)))
+        .filter(address -> named(name, span).anyMatch(record -> covers(record, address)))
         .map(address -> in(span).flatMap(version -> version.at(address).stream()))
         .anyMatch(records -> records.map(Device::region).distinct().count() > 1);
+  }
+
+  private static boolean covers(Device record, Prefix address) {
+    return record.addresses().stream().anyMatch(own -> own.contains(address));
   }
 
   private void add(long index, Map<String, Device> before, List<Edit> edits) {

@@ -22,7 +22,15 @@ import latchkey.wire.Codec;
 public final class SameState {
   private static final int HEADER_BYTES = Integer.BYTES + 3 * Long.BYTES;
   private static final Set<String> FROM_TABLES =
-      Set.of("Edits", "Standings", "Inheritors", "Vacated", "Former");
+      Set.of(
+          "Edits",
+          "Standings",
+          "Inheritors",
+          "Vacated",
+          "Former",
+          "RetiredPrincipals",
+          "RetiredDevices",
+          "Tenures");
 
   private SameState() {}
 
