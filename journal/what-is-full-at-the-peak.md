@@ -49,6 +49,18 @@ We then changed one running drill with eight threads every 4.5 s, at 1.5 times t
 
 Each found about one more CPU, and a backlog formed under all of them with five or more still idle. So neither was built. **For threads that wake a thousand times a second, this virtual machine is full at about four fifths.** We did not find whether Linux or the host loses the rest.
 
+## The step from a fifth of the peak
+
+One server on nine CPUs got 600 logins a second for 8 s, and then 3,000. The load counted its open connections every 10 ms. It also opens the sessions of a steady state in the first 3 s, so the step overshoots the peak.
+The server is furthest behind 2.6 to 5.2 s after the step, with every TACACS+ thread running. So it lacks CPU, and is not blocked on a disk or a lock. The load has only 20,000 descriptors, and dies if it needs more.
+
+| Guess | Result |
+|---|---|
+| Threads stall while Linux doubles the table of descriptors | The server now sizes the table at its start. No trace showed that stall, before or after, so this has no measured gain |
+| The collector. On a host that withheld eight CPUs it paused the server 7 to 12 times a second, for a fifth of the time | Wrong on a quiet host, where pauses take 2%. With a young generation of at least 128 MB the server fell 7,921, 6,723 and 4,594 connections behind, against 11,438, 4,922 and 10,679 in alternating runs of ef5f4e3d. Not kept |
+
+All six of those runs answered everything rightly, and refused no mint. A redemption's p99 over the 15 s after the step was 0.7 to 1.2 s.
+
 ## The throttle
 
 The throttle's estimate played no part in those two runs. In the model it had two faults, both at the end of a backlog.
