@@ -48,6 +48,14 @@ A command on a line that seemed stopped must list it again, but a kept yes never
 in the background every 15 s, and at its first command after a stop that this server passed on. Each record waits 50 ms before it is sent.
 That fills batches, and lets the read for a session's last command arrive before its stop.
 
+## What the first version missed
+
+An admin's close of one line ends its logins in the shard alone, and is no change in the directory. A trial from outside found that every other server then
+permitted that line's next command, 40 s later and however late, because the background read came after the yes.
+
+A close could have been made to end no rights, but a program for release 0.4.0 may rely on that. So a yes that is over 20 s old is no longer used at once.
+The server asks the shard first, and falls back on the kept yes if no answer comes in 50 ms. An idle shell still outlasts an election, and pays one read in its region.
+
 ## The Linux look-up
 
 A look-up must refuse a name that is not current, or SONiC would keep an account for it. A server that is a moment behind

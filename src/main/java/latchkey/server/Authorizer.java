@@ -26,11 +26,14 @@ import org.jspecify.annotations.Nullable;
  * Decides whether a shell may open and a command may run. Any thread may call it.
  *
  * <p>Every result completes normally within 2 s, unless the process is paused meanwhile, and is
- * complete already if the line is cached.
+ * complete already if the line's shard has lately said yes.
  */
 public final class Authorizer {
   /** An answer, and the request as it was named for that. */
   private record Decided(Asker asker, Authorization answer) {}
+
+  /** An idle shell waits this long for its shard. A whole hold may follow, within the 2 s. */
+  private static final long SECOND_OPINION_MS = 50;
 
   private final Core core;
   private final LineCache cache;
@@ -52,12 +55,12 @@ public final class Authorizer {
   public CompletableFuture<Authorization> exec(Asker asker) {
     return asker.device().platform().looksUpBeforeLogin() || counted.isCounted(asker.line())
         ? later(asker, null)
-        : authorize(asker, null);
+        : authorize(asker, null, false);
   }
 
   /** The command is its words, joined by spaces, or on Linux as {@link ArgumentLists} spells it. */
   public CompletableFuture<Authorization> command(Asker asker, String command) {
-    return authorize(asker, command);
+    return authorize(asker, command, false);
   }
 
   public long permits() {
@@ -72,7 +75,8 @@ public final class Authorizer {
     return pauses;
   }
 
-  private CompletableFuture<Authorization> authorize(Asker asker, @Nullable String command) {
+  private CompletableFuture<Authorization> authorize(
+      Asker asker, @Nullable String command, boolean oldWillDo) {
     Line line = asker.line();
     long nowMs = core.loop.monotonicMs();
     LineCache.Entry live = core.lease.standing().serves() ? cache.get(line, nowMs) : null;
@@ -80,6 +84,13 @@ public final class Authorizer {
     Rights rights = live == null ? null : live.rights(estate, asker);
     if (live == null || rights == null) {
       return later(asker, command);
+    }
+    if (!oldWillDo && live.isOld(nowMs)) {
+      // The read renews the entry or drops it.
+      return core.failingAfter(
+              SECOND_OPINION_MS, Refusal.NO_STORE, readsOf(asker.device()).read(line))
+          .handle((_, _) -> asker)
+          .thenCompose(_ -> authorize(asker, command, true));
     }
     if (live.claimRefresh(nowMs)) {
       readsOf(asker.device()).refresh(line);

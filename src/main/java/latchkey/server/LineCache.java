@@ -31,6 +31,9 @@ final class LineCache {
   /** A line in use is read this often, so that its shard lists it again after a stray stop. */
   private static final long REFRESH_MS = 15_000;
 
+  /** How long a line that was closed through another server may pass here, if its shard is up. */
+  private static final long UNASKED_MS = 20_000;
+
   private static final long SWEEP_EVERY_MS = 5000;
   private static final int SWEPT_AT_A_TIME = 5000;
 
@@ -55,6 +58,7 @@ final class LineCache {
     private volatile long expiresAtMs;
 
     private volatile long refreshAtMs;
+    private volatile long askedAtMs;
     private volatile long usedAtMs;
     private volatile @Nullable Worked worked;
 
@@ -62,6 +66,11 @@ final class LineCache {
     private int sessions;
 
     private boolean seemsStopped;
+
+    /** Whether the shard should get a chance to answer before this yes is used. */
+    boolean isOld(long nowMs) {
+      return nowMs - askedAtMs >= UNASKED_MS;
+    }
 
     /** True about once in each period, so that a busy line never has to wait. */
     boolean claimRefresh(long nowMs) {
@@ -136,6 +145,7 @@ final class LineCache {
         askedAtMs + (kept ? summary.liveForMs() : Math.min(BRIEF_MS, summary.liveForMs()));
     entry.expiresAtMs = kept ? core.lease.timeMs() + entry.endMs - nowMs : Long.MAX_VALUE;
     entry.refreshAtMs = askedAtMs + (kept ? REFRESH_MS : BRIEF_MS / 2);
+    entry.askedAtMs = askedAtMs;
     entry.usedAtMs = nowMs;
     entry.seemsStopped = false;
   }

@@ -160,7 +160,7 @@ class UserCommandsIT {
     run(0, "login job-7 --lab LAB");
     assertThat(run(0, "logout").err()).contains("may still work");
     run(0, "login job-7 --lab LAB");
-    assertThat(run(0, "logout --revoke").err()).contains("retires the plain login name");
+    assertThat(run(0, "logout --revoke").err()).contains("latchkey logins close --user job-7");
   }
 
   @Test

@@ -97,6 +97,16 @@ class KeptLinesTest {
   }
 
   @Test
+  void anIdleShellGetsNoCommandAfterItsLineWasClosedThroughAnotherServer() {
+    Shell shell = west.logIn(BACKUP, SWITCH);
+    world.runFor(ofSeconds(1));
+    assertThat(other.closeLineOf(shell)).isEqualTo(DONE);
+    world.runFor(ofSeconds(20));
+
+    assertThat(shell.run(SHOW)).isEqualTo(NO_LOGIN);
+  }
+
+  @Test
   void aYesEndsWithItsLogin() {
     Shell shell = west.logIn(BACKUP, SWITCH);
     world.runFor(ofSeconds(119));
