@@ -66,6 +66,9 @@ def scenario(lab):
     old, real = next(jobs), RadiusBox(west, box(lab, "junos", subnet() + ".1"))
     change(lab, west, devices=[real.device])
     (shell,) = real.log_in(lab.mint(west, old, real.device))
+    later = RadiusBox(west, box(lab, "junos", subnet() + ".1"))  # Its line fills the budget.
+    change(lab, west, devices=[later.device])
+    later.log_in(lab.mint(west, old, later.device))
     lost_name(lab, west, next(jobs))
     new_sender(lab, west, next(jobs))
     coarse(lab, west, old, real, shell)
