@@ -33,12 +33,14 @@ record NameClosing(Connection connection, String credential, RetiredNamesReply l
    * By the ids of subjects.
    *
    * @param closed in a dry run, those that would be
+   * @param notRetired those among them that were not retired
    * @param unseen left retired, because this admin has not listed them since they were retired
    * @param failed left retired, or not known to be closed
    * @param stillRetired how many others there are
    */
   record Report(
       List<String> closed,
+      List<String> notRetired,
       List<String> unseen,
       Map<String, String> failed,
       List<String> unanswered,
@@ -50,7 +52,12 @@ record NameClosing(Connection connection, String credential, RetiredNamesReply l
     List<String> describe(boolean dryRun) {
       var lines = new ArrayList<String>();
       String verb = dryRun ? "Would bring back " : "Brought back ";
-      closed.forEach(id -> lines.add(verb + namesOf(id) + "."));
+      closed.forEach(
+          id ->
+              lines.add(
+                  notRetired.contains(id)
+                      ? "Nothing is retired for " + id + "."
+                      : verb + namesOf(id) + "."));
       for (String id : unseen) {
         lines.add(
             "Left retired, since you have not listed it since the last revocation: %s. Run this with --dry-run, and then check the boxes."
@@ -129,9 +136,11 @@ record NameClosing(Connection connection, String credential, RetiredNamesReply l
     Set<String> wanted = Set.copyOf(ids);
     List<Retired> retired =
         listing.retired().stream().filter(it -> wanted.contains(it.subject())).toList();
+    Set<String> retiredIds = retired.stream().map(Retired::subject).collect(toSet());
     var report =
         new Report(
             new ArrayList<>(),
+            ids.stream().filter(id -> !retiredIds.contains(id)).toList(),
             new ArrayList<>(),
             new TreeMap<>(),
             listing.unanswered(),
@@ -146,7 +155,7 @@ record NameClosing(Connection connection, String credential, RetiredNamesReply l
       return report;
     }
     Map<String, Long> seen = connection.seenLines().names().load();
-    seen.keySet().retainAll(retired.stream().map(Retired::subject).collect(toSet()));
+    seen.keySet().retainAll(retiredIds);
     retired.stream()
         .filter(it -> seen.getOrDefault(it.subject(), 0L) < it.index())
         .forEach(it -> report.unseen().add(it.subject()));

@@ -98,7 +98,11 @@ public record Retirements(
 
   public Retirements closing(List<Subject> subjects, boolean eraToo, long index, long saw) {
     return new Retirements(
-            begunAt, eraToo ? era.closed(index, saw) : era, principals, devices, tenures)
+            begunAt,
+            eraToo && era.isOpen() ? era.closed(index, saw) : era,
+            principals,
+            devices,
+            tenures)
         .with(subjects, it -> it.closed(index, saw), tenures);
   }
 

@@ -137,6 +137,7 @@ class OperatorCommandsIT {
 
     run(0, close + " --dry-run");
     run(0, close);
+    assertThat(run(0, close)).contains("Nothing is retired for device:east-eos-0");
     assertThat(fleet.logIn("job-14", fleet.device("east-eos-0"), "0")).isEqualTo("yes");
   }
 

@@ -77,6 +77,13 @@ class NameRulesTest {
   }
 
   @Test
+  void theCloseOfAnEraThatIsNotRetiredVouchesForNothing() {
+    mirror.step(new Delta.Closed(List.of(), true, mirror.index()));
+
+    assertThat(mirror.view().retirements().era().closeSaw()).isZero();
+  }
+
+  @Test
   void aRetirementOutlivesTheHorizon() {
     mirror.step(revoke(signIn().subject()));
     LoginName tagged = rules().standingName(ALICE, "a");
