@@ -51,4 +51,5 @@ The first 100 seeds had 12 failures, which we traced to the first three of these
 - A login that a restore has lost may be denied as barred, since an earlier login's row is back on its port.
 - Two replicas seemed to differ, because the view's three new hash tables were compared in order.
 - The first planted bug for stop records denied a line that seemed stopped, and was missed in 45 seeds. We believe it harmless, since a read lists the line again before it is judged. The bug now drops the line.
+- A run took backups of a wiped shard that had not yet recovered. Restored from those, the shard rightly waited for an override.
 - Taking a conflict for proof that a close had not applied made a legal permit look like a revoked shell's. That is how the close's retry was found.

@@ -13,6 +13,10 @@ record ShardLosses(Stage stage, List<Terminals> boxes) {
 
   private void backUp() {
     List<Member> shard = stage.world.homeOf(stage.chance.oneOf(boxes).box.record());
+    if (shard.stream().anyMatch(Member::isForgetful)) {
+      start(); // It has yet to recover from its last loss, so there is nothing to back up.
+      return;
+    }
     long backupMs = stage.chance.nowMs();
     long index = shard.getFirst().group().committedIndex();
     shard.forEach(Member::backUp);
