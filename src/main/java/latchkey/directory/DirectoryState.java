@@ -136,7 +136,8 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     long[] unsure = tail.chains();
     long basis = view().index() - unsure.length;
     lastRestore.enterEra(era, basis, view(), unsure);
-    mirror.jumpTo(view().renumbered(Math.max(view().index() + 1, Eras.firstIndexOf(era)), basis));
+    mirror.jumpTo(
+        view().renumbered(Math.max(view().index() + 1, lastRestore.firstIndexOf(era)), basis));
     bulks.clear();
     codes.spendAll(nowMs);
   }

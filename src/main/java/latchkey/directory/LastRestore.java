@@ -45,6 +45,14 @@ final class LastRestore {
     state = new State(Optional.of(restore), new long[] {restore.basis()}, List.of());
   }
 
+  long firstIndexOf(long era) {
+    return state
+        .restore()
+        .filter(it -> it.era() == era)
+        .map(Restore::firstIndex)
+        .orElse(Eras.firstIndexOf(era));
+  }
+
   /** An override loses changes as a restore does. A restored view has no index until now. */
   void enterEra(long era, long basis, View before, long[] tail) {
     if (before.index() > 0 && Feature.CAUTIOUS_RESTORES.isOnAt(before.level())) {

@@ -92,8 +92,7 @@ record LateAdmins(List<Known> taken) {
     return own != null
         && own.principal().kind() == Principal.Kind.JOB
         && own.keys().stream().allMatch(it -> isShutOut(name, it, marks))
-        && Math.max(marks.horizon(), marks.newestOnSignIns(name))
-            > Eras.firstIndexOf(restore.era());
+        && Math.max(marks.horizon(), marks.newestOnSignIns(name)) > restore.firstIndex();
   }
 
   private static boolean isShutOut(String job, JobKey.Stored key, Marks marks) {

@@ -38,6 +38,7 @@ import latchkey.wire.Since;
  * @param moves the sorted hashes of the moves that it has from after the basis
  * @param newest it has no saved change from after this index, though the audit log may have given
  *     it some from after the basis. 0 if that is not known
+ * @param second tells it from other restores to which the clock gave the same era
  */
 public record Restore(
     long era,
@@ -47,7 +48,8 @@ public record Restore(
     @Since(4) Optional<long[]> devices,
     @Since(4) long[] tail,
     @Since(4) long[] moves,
-    @Since(4) long newest) {
+    @Since(4) long newest,
+    @Since(5) long second) {
   /** An account or a grant, with a hash of all that it allows. One that is gone has none. */
   public record Known(String name, Optional<Digest> hash) {
     /** The hash leaves out keys, since one that is taken away leaves a mark for good. */
@@ -99,11 +101,20 @@ public record Restore(
         devicesOf(restored),
         new long[0],
         new long[0],
-        newest);
+        newest,
+        0);
+  }
+
+  Restore at(long ownSecond) {
+    return new Restore(era, basis, accounts, grants, devices, tail, moves, newest, ownSecond);
+  }
+
+  long firstIndex() {
+    return Eras.firstIndexOf(era, second);
   }
 
   Restore from(long otherBasis) {
-    return new Restore(era, otherBasis, accounts, grants, devices, tail, moves, newest);
+    return new Restore(era, otherBasis, accounts, grants, devices, tail, moves, newest, second);
   }
 
   /** For an override, whose view may have changes from after the basis. */
@@ -112,7 +123,7 @@ public record Restore(
     long[] moves =
         movesIn(view.estate().lineages(), basis).mapToLong(Restore::hashOf).sorted().toArray();
     return new Restore(
-        era, basis, it.accounts, it.grants, it.devices, tail, moves, Math.max(1, basis));
+        era, basis, it.accounts, it.grants, it.devices, tail, moves, Math.max(1, basis), 0);
   }
 
   /** With what an earlier override kept from after its own basis. */
@@ -126,12 +137,21 @@ public record Restore(
         devices,
         LastRestore.both(earlier.tail, tail),
         allMoves,
-        newest);
+        newest,
+        second);
   }
 
   Restore withDevicesOf(View view) {
     return new Restore(
-        era, basis, accounts, grants, devices.or(() -> devicesOf(view)), tail, moves, newest);
+        era,
+        basis,
+        accounts,
+        grants,
+        devices.or(() -> devicesOf(view)),
+        tail,
+        moves,
+        newest,
+        second);
   }
 
   private static Optional<long[]> devicesOf(View view) {
@@ -157,7 +177,7 @@ public record Restore(
                         || Math.max(marks.horizon(), marks.newestOnSignIns(known.name())) > since)
             .toList();
     return new Restore(
-            now.era, since, notAddedSince, now.grants, now.devices, now.tail, now.moves, 0)
+            now.era, since, notAddedSince, now.grants, now.devices, now.tail, now.moves, 0, 0)
         .denialsIn(earlier)
         .applyTo(mirror);
   }

@@ -10,10 +10,21 @@ public final class Eras {
   /** Indexes that one era may use before it reaches those of the next. */
   private static final int INDEX_BITS = 30;
 
+  /** More indexes than a directory can use in a second. */
+  private static final int BITS_PER_SECOND = 16;
+
   private Eras() {}
 
   public static long firstIndexOf(long era) {
     return era << INDEX_BITS;
+  }
+
+  /**
+   * For a restore at this second of its era. It may know nothing of an earlier one in the same era,
+   * whose login names would be current again if it used the same indexes.
+   */
+  public static long firstIndexOf(long era, long second) {
+    return firstIndexOf(era) + (second << BITS_PER_SECOND);
   }
 
   public static long of(long index) {

@@ -22,4 +22,9 @@ public record FloorOverride(String reason, Consumer<String> audit) {
   public static long eraAfter(long era, long wallMs) {
     return FloorRules.newEra(era << Position.ERA_SHIFT, wallMs) >>> Position.ERA_SHIFT;
   }
+
+  /** From 0 to 899. It rises for as long as the clock gives the same era. */
+  public static long secondInEra(long wallMs) {
+    return FloorRules.secondInEra(wallMs);
+  }
 }

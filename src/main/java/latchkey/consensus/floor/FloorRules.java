@@ -76,4 +76,10 @@ final class FloorRules {
     long era = Math.max((highestTerm >>> Position.ERA_SHIFT) + 1, byClock);
     return era << Position.ERA_SHIFT;
   }
+
+  static long secondInEra(long wallMs) {
+    Instant slowsAt = FIRST_ERA.plus(Duration.ofMinutes(LAST_BY_THE_MINUTE));
+    long seconds = Duration.between(slowsAt, Instant.ofEpochMilli(wallMs)).toSeconds();
+    return Math.floorMod(seconds, Duration.ofMinutes(MINUTES_PER_LATER_ERA).toSeconds());
+  }
 }
