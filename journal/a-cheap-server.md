@@ -91,6 +91,8 @@ The real storm then ran once, with seed 902806, just after 3ef0ae34. **It failed
 
 After that run, an open server's least share was doubled, and a crowded server may hash passwords on four threads. **Neither has been run at this size.** The first will make starts slower still.
 
+`lost-machines.json` with 15 servers on four CPUs, which it fills, failed with seed 6332 both before and after. Release 0.4.0 denied 705 good commands, and 9a39dd87 denied 2. Neither lost an audit record through two destroyed servers and a destroyed leader.
+
 ## The search
 
 The storm left about 3,000 small files on each member, since a server starts a segment whenever it turns to another member. Each search for a device opened them all.
