@@ -11,7 +11,6 @@ import latchkey.feed.View;
 import latchkey.model.Growth;
 import latchkey.model.Layout;
 import latchkey.model.Line;
-import latchkey.model.LineKind;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Subject;
@@ -76,9 +75,9 @@ final class BarredNames {
     }
   }
 
-  /** A revoked shell on a port of its own counts too, since its box may get another record. */
+  /** A revoked shell counts on every platform, since its box may get another record. */
   private void addIfPlain(Line line) {
-    if (line.number() == 0 && line.kind() != LineKind.UNASKED) {
+    if (line.number() == 0 && !line.isOverRadius()) {
       found.add(Subject.principal(line.user()));
     }
   }

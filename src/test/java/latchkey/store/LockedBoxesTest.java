@@ -19,11 +19,20 @@ import latchkey.model.Platform;
 import latchkey.model.Refused;
 import latchkey.model.Subject;
 import latchkey.wire.Feature;
+import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a witness's own state makes of its local locks. */
+@ParameterizedClass
+@ValueSource(ints = {4, Level.NEWEST})
 class LockedBoxesTest {
-  private final Shard shard = new Shard(Shard.COUNTING);
+  private final Shard shard;
+
+  LockedBoxesTest(int level) {
+    shard = new Shard(level);
+  }
 
   @Test
   void theShardRefusesWhicheverServerAsksAndListsTheLoginsAsRevoked() {

@@ -15,14 +15,17 @@ import latchkey.model.Device;
 import latchkey.model.DeviceTimes;
 import latchkey.model.Edit;
 import latchkey.model.Grant;
+import latchkey.model.Mark;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
 import latchkey.model.Refusal;
 import latchkey.model.Role;
+import latchkey.model.Subject;
 import latchkey.store.Traffic.Box;
 import latchkey.store.Traffic.Shell;
 import latchkey.wire.Bytes;
+import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,9 +42,10 @@ class OtherAddressesTest {
   private TwoShards shards = new TwoShards();
   private Traffic traffic = new Traffic(shards);
 
-  @Test
-  void aGoodShellMayUseEitherAddressAndOutlivesTheLossOfOne() {
-    found();
+  @ParameterizedTest
+  @ValueSource(ints = {4, Level.NEWEST})
+  void aGoodShellMayUseEitherAddressAndOutlivesTheLossOfOne(int level) {
+    found(level);
     put(device("a", "west", HOSTS.subList(0, 1)));
     Shell shell = logIn(HOSTS.get(0), "u0", Optional.empty()).orElseThrow();
 
@@ -221,11 +225,12 @@ class OtherAddressesTest {
     assertThat(shard.mint("alice", leaf).given).isEqualTo(1);
   }
 
-  @Test
-  void noEditOfAddressesRevivesARevokedShell() {
+  @ParameterizedTest
+  @ValueSource(ints = {4, Level.NEWEST})
+  void noEditOfAddressesRevivesARevokedShell(int level) {
     for (int seed = 0; seed < 1000; seed++) {
       var random = new Random(seed);
-      found();
+      found(level);
       var stolen = new ArrayList<Stolen>();
       for (int step = 0; step < USERS / HOSTS.size(); step++) {
         shards.publish(new Delta.Edited(anyInventory(random)));
@@ -244,6 +249,31 @@ class OtherAddressesTest {
                 new Stolen(
                     shell, record.prefix().isHost() ? record.addresses() : List.of(address)));
           }
+        }
+        for (Stolen each : stolen) {
+          tempt(each, seed);
+        }
+      }
+    }
+  }
+
+  /** Such a mark retires no principal's name, so it must itself follow each address. */
+  @Test
+  void norOneWhoseDeviceWasRevoked() {
+    for (int seed = 0; seed < 1000; seed++) {
+      var random = new Random(seed);
+      found(Level.NEWEST);
+      var stolen = new ArrayList<Stolen>();
+      for (int step = 0; step < 6; step++) {
+        shards.publish(new Delta.Edited(anyInventory(random)));
+        Prefix address = HOSTS.get(random.nextInt(HOSTS.size()));
+        Device record = shards.directory.view().estate().deviceAt(address);
+        if (record != null && random.nextBoolean()) {
+          Shell shell = logIn(address, "u" + step, Optional.empty()).orElseThrow();
+          stolen.add(new Stolen(shell, List.of(address)));
+          logIn(address, "u" + step, Optional.of(0L))
+              .ifPresent(plain -> stolen.add(new Stolen(plain, List.of(address))));
+          shards.publish(new Delta.Marked(List.of(Mark.revoke(Subject.device(record.name())))));
         }
         for (Stolen each : stolen) {
           tempt(each, seed);
@@ -301,7 +331,7 @@ class OtherAddressesTest {
         addresses.subList(1, addresses.size()));
   }
 
-  private void found() {
+  private void found(int level) {
     shards = new TwoShards();
     traffic = new Traffic(shards);
     var edits = new ArrayList<Edit>();
@@ -310,7 +340,7 @@ class OtherAddressesTest {
         .forEach(it -> edits.add(new Edit.PutPrincipal(it)));
     edits.add(new Edit.PutRole(new Role("operator", 15, List.of())));
     edits.add(new Edit.PutGrant(new Grant("all", List.of("*"), List.of("*"), "operator")));
-    shards.publish(new Delta.Raised(Shard.COUNTING));
+    shards.publish(new Delta.Raised(level));
     shards.publish(new Delta.Edited(edits));
   }
 
