@@ -52,13 +52,24 @@ may lose, regain or move in a growth. A local lock appears as the mark that sett
 |---|---|---|---|
 | 2, in the test suite | 5,280 | about 12 s, with the rules taken out | Nothing wrong |
 | 3, with `-Dchanges=3` | 119,642 | 39 s with the build | Nothing wrong |
-| 4 | 1,979,302 from the eight starts that finished | 4 min | No revoked shell ran. Two IOS starts stopped at the refused name above |
-
-The runs of 3 and 4 changes were made before the last two mends in the table.
+| 4 | 2,726,234 | 3.5 min | Nothing wrong, once mended |
 
 Each of 14 rules is also taken out in turn, and the search must then find a revoked shell that runs. Each needs at most three changes.
 
 The search raised one false alarm, in which a shell logged in at a box's old address after a login at its new one. It now knows that order to be impossible.
+
+## What the rules cost
+
+A plain loop over 100,000 logins under sign-in names, with 20,000 token marks in the view, gave these times in its last three passes. The machine was shared, so they are rough.
+
+| Call | Time |
+|---|---|
+| The marks alone, as before | 1.0 to 2.5 µs |
+| `fate`, which includes them | 1.3 to 2.6 µs |
+| `takes`, once for each redemption | 0.6 to 1.0 µs |
+| `Touches.latest`, which is all that a command on a kept line needs of these | 29 to 40 ns |
+
+So even a `fate` for each of 60,000 commands a second would take under a sixth of a core.
 
 ## What is assumed
 
