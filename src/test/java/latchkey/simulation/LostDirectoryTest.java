@@ -9,6 +9,7 @@ import static latchkey.simulation.world.Outcome.DEVICE_LOCKED;
 import static latchkey.simulation.world.Outcome.LOCKED;
 import static latchkey.simulation.world.Outcome.MINTED;
 import static latchkey.simulation.world.Outcome.NO_LEASE;
+import static latchkey.simulation.world.Outcome.NO_LOGIN;
 import static latchkey.simulation.world.Outcome.NO_ROLE;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
@@ -54,6 +55,7 @@ import latchkey.model.Subject;
 import latchkey.restore.Survivors;
 import latchkey.simulation.machine.Scheduler;
 import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Close;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Invitee;
 import latchkey.simulation.world.Member;
@@ -316,7 +318,7 @@ class LostDirectoryTest {
           var west = world.region(WEST);
           assertThat(west.apply(new Edit.PutDevice(lost))).isEqualTo(SAVED);
           world.runFor(ofSeconds(2));
-          revoked.add(west.logIn(BACKUP, lost));
+          revoked.add(west.open(west.connectAs(BACKUP, west.signIn(BACKUP), lost)));
           assertThat(west.revoke(revoked.getFirst())).isEqualTo(SAVED);
         });
     at(world, EAST).restore(backup, world.directory());
@@ -338,7 +340,7 @@ class LostDirectoryTest {
 
     Shell next = east.open(east.connect(east.signIn(BACKUP), again, shell.login().box(), "next"));
     assertThat(next.run("show version")).isEqualTo(PERMITTED);
-    assertThat(east.run(shell, "show version")).isIn(REVOKED, BARRED);
+    assertStaysDead(shell, east, again);
   }
 
   @InWorlds
@@ -512,7 +514,7 @@ class LostDirectoryTest {
     loseByAnOverride(world, () -> west.lock(Subject.principal(BOB)));
 
     assertThat(lateDenials(world)).containsExactly("lock principal:" + BOB);
-    assertThat(west.logIn(BACKUP, switchIn(CENTRAL)).name()).isEqualTo(BACKUP);
+    assertOnlyTheEraRetiresThePlainName(west, switchIn(CENTRAL));
   }
 
   @InWorlds
@@ -817,7 +819,7 @@ class LostDirectoryTest {
     assertThat(heard).extracting(Survivors.Testimony::index).containsOnly(0L);
     assertTakenAway(world);
     assertThat(world.region(WEST).logIn(BACKUP, SWITCH).run("show version")).isEqualTo(PERMITTED);
-    assertThat(shell.run("show version")).isEqualTo(BARRED);
+    assertStaysDead(shell, world.region(WEST), SWITCH);
   }
 
   @InWorlds
@@ -830,7 +832,7 @@ class LostDirectoryTest {
     world.runFor(ofSeconds(2));
 
     assertThat(east.logIn(BACKUP, SWITCH).run("show version")).isEqualTo(PERMITTED);
-    assertThat(east.run(revoked, "show version")).isIn(REVOKED, BARRED);
+    assertStaysDead(revoked, east, SWITCH);
   }
 
   @InWorlds
@@ -845,11 +847,11 @@ class LostDirectoryTest {
     world.runFor(ofSeconds(5));
 
     assertThat(east.logIn(BACKUP, last).run("show version")).isEqualTo(PERMITTED);
-    assertThat(east.run(revoked, "show version")).isIn(REVOKED, BARRED);
+    assertStaysDead(revoked, east, last);
   }
 
   @InWorlds
-  void aMoveThatTheRestoreKeepsCostsNoNumberedName(long seed) {
+  void aMoveThatTheRestoreKeepsNeedsNoCloseOfItsDevice(long seed) {
     var world = World.threeRegions(seed);
     var east = world.region(EAST);
     var backup = at(world, EAST).backUp();
@@ -860,7 +862,20 @@ class LostDirectoryTest {
     at(world, EAST).restore(backup, world.directory());
     awaitNewEra(world, backup, Region.ALL);
 
-    assertThat(east.logIn(BACKUP, switchIn(CENTRAL)).name()).isEqualTo(BACKUP);
+    assertOnlyTheEraRetiresThePlainName(east, switchIn(CENTRAL));
+  }
+
+  private static void assertStaysDead(Shell revoked, Client client, Device record) {
+    assertThat(client.connectAs(revoked.name(), client.signIn(BACKUP), record).redeem())
+        .isEqualTo(BARRED);
+    assertThat(client.run(revoked, "show version")).isIn(REVOKED, BARRED, NO_LOGIN);
+  }
+
+  private static void assertOnlyTheEraRetiresThePlainName(Client client, Device record) {
+    assertThat(client.connectAs(BACKUP, client.signIn(BACKUP), record).redeem()).isEqualTo(BARRED);
+    assertThat(Close.ofTheEra(client.server())).isEqualTo(SAVED);
+    assertThat(client.connectAs(BACKUP, client.signIn(BACKUP), record).redeem())
+        .isEqualTo(ACCEPTED);
   }
 
   /** The restore reaches no witness, so it has only the backup. */
@@ -871,7 +886,7 @@ class LostDirectoryTest {
       assertThat(east.apply(new Edit.PutDevice(move))).isEqualTo(SAVED);
       world.runFor(ofSeconds(5));
     }
-    Shell shell = east.logIn(BACKUP, moves[moves.length - 1]);
+    Shell shell = east.open(east.connectAs(BACKUP, east.signIn(BACKUP), moves[moves.length - 1]));
     assertThat(east.revoke(shell)).isEqualTo(SAVED);
     world.runFor(ofSeconds(2));
     world.directory().forEach(Member::wipe);

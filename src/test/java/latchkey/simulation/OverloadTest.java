@@ -143,11 +143,14 @@ class OverloadTest {
     var west = world.region(WEST);
     var job = west.signIn(BACKUP);
     var shells = new ArrayList<Shell>();
-    for (int i = 0; i < 5; i++) {
+    // Its share is 3,000 bytes, and a login counts for its own size.
+    while (shells.size() < 30 && west.tryMint(job, ROUTER) == MINTED) {
+      world.runFor(ofSeconds(70));
       shells.add(west.logIn(job, ROUTER));
       world.runFor(ofSeconds(70));
     }
 
+    assertThat(shells).hasSizeGreaterThanOrEqualTo(5);
     assertThat(west.tryMint(job, ROUTER)).isEqualTo(THROTTLED);
     shells.forEach(shell -> shell.stopAt(west.server()).awaitYes());
     world.runFor(ofSeconds(700));

@@ -1,7 +1,6 @@
 package latchkey.simulation;
 
 import static java.time.Duration.ofSeconds;
-import static latchkey.simulation.world.Outcome.NO_LOGIN;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.SAVED;
@@ -16,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Listing;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 
@@ -54,9 +54,10 @@ class PausedServerTest {
 
       shell.open();
       shell.start();
+      assertThat(Listing.tokensOf(MONITOR, west.server())).hasSize(1);
       shell.stop();
       world.runFor(ofSeconds(6));
-      assertThat(shell.run("show version")).isEqualTo(NO_LOGIN);
+      assertThat(Listing.tokensOf(MONITOR, west.server())).isEmpty();
     }
   }
 

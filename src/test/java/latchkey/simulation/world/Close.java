@@ -29,6 +29,22 @@ public final class Close {
     return close.sendTo(admin.server()).await();
   }
 
+  /** Closes the names that a restore or an override has retired, as of this server's view. */
+  public static Outcome ofTheEra(Server server) {
+    var closed = new Delta.Closed(List.of(), true, server.view().index());
+    return send(server, "close-" + server.world.history().nextNumber(), closed).await();
+  }
+
+  private static Attempt<Saved> send(Server server, String requestId, Delta.Closed closed) {
+    return server.ask(
+        broker ->
+            broker
+                .changes()
+                .closes()
+                .close(Population.adminSignIn(), requestId, closed, "", "desk"),
+        _ -> Outcome.SAVED);
+  }
+
   /** A principal or a device. */
   public Subject owner() {
     return owner;
@@ -54,14 +70,7 @@ public final class Close {
 
   public Attempt<Saved> sendTo(Server server) {
     var closed = new Delta.Closed(List.of(owner), false, seenIndex());
-    attempts.add(
-        server.ask(
-            broker ->
-                broker
-                    .changes()
-                    .closes()
-                    .close(Population.adminSignIn(), requestId, closed, "", "desk"),
-            _ -> Outcome.SAVED));
+    attempts.add(send(server, requestId, closed));
     return attempts.getLast();
   }
 
