@@ -36,6 +36,10 @@ Their `PERMITTED` assertions each tried one order of records. `RecordsTest` now 
 | `LinesTest.commandsThatReachAColdServer…` | A | Its line with no login is now one whose token was never redeemed |
 | `LinesTest.everySpellingOfANumberedName…` | C | The same for a tagged name |
 | `LogoutTest`, all five | A, C, E | The same stories. Two now type the plain name, so that runs still share a line |
+| `LostDirectoryTest`, four in which a shell stays dead | A bar was handed over | The denial may now be `no_login`. The shell's name must also refuse a new login, and three of the four still type the plain name |
+| `LostDirectoryTest`, two in which a kept move costs no numbered name | C | The plain name is refused until the era is closed, and then works with no close of the device |
+| `PausedServerTest.anExecThatIsAskedAgainCountsOneShell` | A | One stop takes the login off the listing |
+| `OverloadTest.loginsCountAgainstAJobUntilTheyEnd` | Each login counted for 600 bytes | The job is throttled after 5 to 30 logins, where it was after exactly 5 |
 | `A_LINE_ENDS_WITH_ITS_SHELLS` | A | `A_PERMIT_NEEDS_A_LIVE_LOGIN`, which also holds after a move |
 | `A_STOP_ENDS_NO_OTHER_SHELL` | Its excuses did | `A_STOP_ENDS_NO_RIGHTS` and `EVERY_REFUSAL_HAS_A_CAUSE` |
 | `A_FRESH_LOGIN_WORKS_BESIDE_A_BAR` | C | `EVERY_REFUSAL_HAS_A_CAUSE` and `A_MINT_OFFERS_ITS_PLATFORMS_NAME` |
