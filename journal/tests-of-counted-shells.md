@@ -40,6 +40,8 @@ Their `PERMITTED` assertions each tried one order of records. `RecordsTest` now 
 | `LostDirectoryTest`, two in which a kept move costs no numbered name | C | The plain name is refused until the era is closed, and then works with no close of the device |
 | `PausedServerTest.anExecThatIsAskedAgainCountsOneShell` | A | One stop takes the login off the listing |
 | `OverloadTest.loginsCountAgainstAJobUntilTheyEnd` | Each login counted for 600 bytes | The job is throttled after 5 to 30 logins, where it was after exactly 5 |
+| `ChangesTest.puttingARemovedDeviceBackRevivesNoLogin` | D | The shell is denied as `no_login`, where it was `revoked` |
+| `RandomRunsTest.aSwapOfAddressesRevivesNoShell` | Three seeds, which now give other runs | It stays, and `ReplacedUnseenTest.onAnotherBoxWithWhichItsRecordSwapsAddresses` spells a swap out |
 | `A_LINE_ENDS_WITH_ITS_SHELLS` | A | `A_PERMIT_NEEDS_A_LIVE_LOGIN`, which also holds after a move |
 | `A_STOP_ENDS_NO_OTHER_SHELL` | Its excuses did | `A_STOP_ENDS_NO_RIGHTS` and `EVERY_REFUSAL_HAS_A_CAUSE` |
 | `A_FRESH_LOGIN_WORKS_BESIDE_A_BAR` | C | `EVERY_REFUSAL_HAS_A_CAUSE` and `A_MINT_OFFERS_ITS_PLATFORMS_NAME` |
@@ -59,4 +61,5 @@ Their `PERMITTED` assertions each tried one order of records. `RecordsTest` now 
 | `job_logout_bars_nothing` | C | `logout_retires_nothing`, which types the plain name |
 | `logged_out_shell_keeps_nothing_of_a_later_run` | A | The same, and the shell must now be denied while the later run is still open |
 | `each_shell_keeps_its_own_lifetime` | A, B | `a_line_lives_as_long_as_its_logins`. The revoked shell's name must stay retired after its own stop too |
+| `region_starts_cold` | A good IOS shell outlasted a region's loss of power beside a revoked one of its principal. It no longer does | The good shells are now another job's on IOS, and the same job's on NX-OS. The revoked shell is held to the same |
 | Sequences: the plain name comes back by itself, and a moved shell counts as revoked | B, D | The plain name is refused until a close, and works after it. A moved shell is denied unless a live login shares its line |

@@ -3,6 +3,7 @@ package latchkey.simulation;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.CONFLICT;
+import static latchkey.simulation.world.Outcome.NO_LOGIN;
 import static latchkey.simulation.world.Outcome.NO_MAJORITY;
 import static latchkey.simulation.world.Outcome.NO_ROLE;
 import static latchkey.simulation.world.Outcome.PERMITTED;
@@ -160,7 +161,7 @@ class ChangesTest {
     assertThat(west.apply(new Edit.PutDevice(ROUTER))).isEqualTo(SAVED);
     world.runFor(ofSeconds(2));
 
-    assertThat(shell.run("show version")).isEqualTo(REVOKED);
+    assertThat(shell.run("show version")).isEqualTo(NO_LOGIN);
     assertThat(west.logIn(BOB, ROUTER).run("show version")).isEqualTo(PERMITTED);
   }
 

@@ -62,6 +62,21 @@ class ReplacedUnseenTest {
   }
 
   @InWorlds
+  void onAnotherBoxWithWhichItsRecordSwapsAddresses(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    Device other = Population.device("other", Prefix.parse("10.9.0.1"), WEST, Platform.IOS);
+    assertThat(west.apply(new Edit.PutDevice(other))).isEqualTo(SAVED);
+    logIn(west, ROUTER, world.history().box(ROUTER));
+    Shell stolen = logIn(west, other, world.history().box(other));
+    Device one = Population.device(ROUTER.name(), other.prefix(), WEST, Platform.IOS);
+    Device two = Population.device(other.name(), ROUTER.prefix(), WEST, Platform.IOS);
+    assertThat(west.apply(new Edit.PutDevice(one), new Edit.PutDevice(two))).isEqualTo(SAVED);
+
+    assertDeniedOnceRevoked(stolen, west);
+  }
+
+  @InWorlds
   void afterTheBackupFromWhichItsShardIsRestored(long seed) {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);

@@ -20,25 +20,6 @@ final class Timeline {
     return lastHeldFor(toMs - fromMs, toMs) == toMs;
   }
 
-  /**
-   * Whether a lapse of at least this length overlaps the times. A lapse goes on until the condition
-   * has held again for {@code steadyMs}, and only its part up to {@code toMs} counts.
-   */
-  boolean lapsedFor(long lengthMs, long steadyMs, long fromMs, long toMs) {
-    long lapseMs = changesMs.isEmpty() ? 0 : changesMs.getFirst();
-    for (int start = 0; start < changesMs.size(); start += 2) {
-      long steadyFromMs = changesMs.get(start) + steadyMs;
-      long endMs = start + 1 < changesMs.size() ? changesMs.get(start + 1) : Long.MAX_VALUE;
-      if (steadyFromMs < endMs) {
-        if (steadyFromMs >= fromMs && Math.min(steadyFromMs, toMs) - lapseMs >= lengthMs) {
-          return true;
-        }
-        lapseMs = endMs;
-      }
-    }
-    return lapseMs <= toMs - lengthMs;
-  }
-
   /** The latest time, up to the given one, at which it had held for this long; or NEVER. */
   long lastHeldFor(long durationMs, long byMs) {
     for (int start = (changesMs.size() - 1) & ~1; start >= 0; start -= 2) {
