@@ -96,6 +96,7 @@ Sixteen servers with default flags and a small estate were restarted at once, on
 | With turns (a3f7a381) | 5.4, 5.3 | 7.7, 7.6 | 9.5, 9.7 |
 
 A crowded server now starts with an idle server's share, in place of the lowest, since few start at once. The JVM's own 0.2 s before `main` takes no turn.
+At first a waiter looked at nothing but its one holder, so a paused holder kept it for 10 s beside free turns. A model review found that, and a waiter now tries every turn twice a second.
 Any local process can take the names, and so delay a start by a minute at most.
 
 The device ports now open before the API and the metrics. That is worth less than we expected: the API was open within 0.01 CPU-seconds of the first answer.

@@ -58,8 +58,10 @@ The server is furthest behind 2.6 to 5.2 s after the step, with every TACACS+ th
 |---|---|
 | Threads stall while Linux doubles the table of descriptors | The server now sizes the table at its start. No trace showed that stall, before or after, so this has no measured gain |
 | The collector. On a host that withheld eight CPUs it paused the server 7 to 12 times a second, for a fifth of the time | Wrong on a quiet host, where pauses take 2%. With a young generation of at least 128 MB the server fell 7,921, 6,723 and 4,594 connections behind, against 11,438, 4,922 and 10,679 in alternating runs of ef5f4e3d. Not kept |
+| The optimizing compiler starves at the lowest priority, just when its code is needed | With a nice value of 3 the server fell 13,461, 11,843 and 8,554 behind, against 15,797, 11,907 and 5,626 in alternating runs of 3a3bca16. Not kept |
 
-All six of those runs answered everything rightly, and refused no mint. A redemption's p99 over the 15 s after the step was 0.7 to 1.2 s.
+**The step is not mended.** The load died in one of the six runs with the flags that ship, when the server was 15,797 behind. In the other eleven runs a redemption's p99 over the 15 s after the step was 0.6 to 1.7 s.
+None of these builds had login names, which take three of a session's five commits away. What is left to try is a profile of those seconds, to tell slow code from too many sessions let in.
 
 ## The throttle
 

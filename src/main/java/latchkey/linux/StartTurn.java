@@ -29,6 +29,9 @@ public final class StartTurn implements AutoCloseable {
   /** After a holder has just gone, or does not listen yet. */
   private static final long RETRY_US = 5000;
 
+  /** The holder that a server waits for may be paused, so it tries the other turns this often. */
+  private static final long LOOK_AROUND_NS = 500_000_000;
+
   private static final short AF_UNIX = 1;
   private static final int SOCK_STREAM = 1;
   private static final int MOST_CPUS = 8192;
@@ -53,7 +56,7 @@ public final class StartTurn implements AutoCloseable {
     long endNs = System.nanoTime() + MOST_PATIENCES * patience.toNanos();
     boolean moving = true;
     while (!turn.takeAny(names) && moving && System.nanoTime() < endNs) {
-      moving = turn.awaitEndOf(names[ThreadLocalRandom.current().nextInt(names.length)], patience);
+      moving = turn.awaitAnEnd(names, patience);
     }
     return turn;
   }
@@ -72,6 +75,9 @@ public final class StartTurn implements AutoCloseable {
   }
 
   private synchronized boolean takeAny(MemorySegment[] names) {
+    if (isHeld()) {
+      return true;
+    }
     int socket = open();
     for (MemorySegment name : names) {
       if (linux.call(Call.BIND, socket, name.address(), name.byteSize()) == 0) {
@@ -84,15 +90,25 @@ public final class StartTurn implements AutoCloseable {
     return false;
   }
 
-  /** The holder never accepts, so the connection becomes readable when its socket closes. */
-  private boolean awaitEndOf(MemorySegment name, Duration patience) {
+  /**
+   * Waits for one holder, so that an end wakes only a few. A holder never accepts, and the
+   * connection becomes readable when its socket closes.
+   */
+  private boolean awaitAnEnd(MemorySegment[] names, Duration patience) {
+    MemorySegment name = names[ThreadLocalRandom.current().nextInt(names.length)];
     long endNs = System.nanoTime() + patience.toNanos();
     int socket = open();
     int connected = linux.call(Call.CONNECT, socket, name.address(), name.byteSize());
+    var nap = new Nap();
     if (connected == 0) {
-      new Nap().take(NANOSECONDS.toMicros(patience.toNanos()), List.of(socket));
+      long napNs = Math.min(LOOK_AROUND_NS, patience.toNanos());
+      long dueNs;
+      do {
+        dueNs = System.nanoTime() + napNs;
+        nap.take(NANOSECONDS.toMicros(napNs), List.of(socket));
+      } while (System.nanoTime() >= dueNs && dueNs < endNs && !takeAny(names));
     } else {
-      new Nap().take(RETRY_US, List.of());
+      nap.take(RETRY_US, List.of());
     }
     linux.call(Call.CLOSE, socket);
     return (connected == 0 || connected == -Linux.ECONNREFUSED) && System.nanoTime() < endNs;

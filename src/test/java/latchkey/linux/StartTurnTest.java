@@ -30,12 +30,7 @@ class StartTurnTest {
           }
         };
 
-    var starts =
-        Stream.generate(() -> runAsync(start, Thread.ofPlatform()::start))
-            .limit(40)
-            .toArray(CompletableFuture<?>[]::new);
-
-    assertThat(CompletableFuture.allOf(starts)).succeedsWithin(LONG.dividedBy(2));
+    assertThat(together(40, start)).succeedsWithin(LONG.dividedBy(2));
   }
 
   @Test
@@ -47,6 +42,27 @@ class StartTurnTest {
       assertThat(behind.isHeld()).isFalse();
       assertThat(beside.isHeld()).isTrue();
     }
+  }
+
+  @Test
+  void nobodyGoesOnWaitingForAStuckHolderWhileAnotherTurnIsFree() {
+    try (var _ = StartTurn.await(prefix, new int[] {0}, LONG)) {
+      Runnable start =
+          () -> {
+            try (var _ = StartTurn.await(prefix, new int[] {0, 1}, LONG)) {
+              LockSupport.parkNanos(20_000_000);
+            }
+          };
+
+      assertThat(together(8, start)).succeedsWithin(LONG.dividedBy(2));
+    }
+  }
+
+  private static CompletableFuture<Void> together(int count, Runnable start) {
+    return CompletableFuture.allOf(
+        Stream.generate(() -> runAsync(start, Thread.ofPlatform()::start))
+            .limit(count)
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   @Test
