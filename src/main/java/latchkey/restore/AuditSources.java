@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -17,6 +18,7 @@ import latchkey.audit.ClusterSearch;
 import latchkey.audit.Key;
 import latchkey.audit.Place;
 import latchkey.audit.Search;
+import latchkey.audit.disk.JournalContents;
 import latchkey.audit.disk.Zstandard;
 
 /** Reads audit records from the store members that still run, and from files. Each call blocks. */
@@ -46,23 +48,33 @@ public record AuditSources(LaterRecords records) {
    * their end, or hold lines that are no records, as a disk that failed may leave them.
    */
   public List<Path> read(Path path) throws IOException {
-    List<Path> files;
-    try (var all = Files.walk(path)) {
-      files =
-          all.filter(Files::isRegularFile)
-              .filter(it -> it.equals(path) || it.toString().matches(".*\\.jsonl(\\.zst)?"))
-              .sorted()
-              .toList();
+    List<Path> all;
+    try (var found = Files.walk(path)) {
+      all = found.filter(Files::isRegularFile).sorted().toList();
     }
+    List<Path> files =
+        all.stream()
+            .filter(it -> it.equals(path) || it.toString().matches(".*\\.jsonl(\\.zst)?"))
+            .toList();
     if (files.isEmpty()) {
       throw new IOException(path + " holds no audit file");
     }
-    return files.stream().filter(file -> !readWhole(file)).toList();
+    var damaged = new ArrayList<Path>();
+    var journals = new JournalContents();
+    for (Path journal : all.stream().filter(JournalContents::isJournal).toList()) {
+      try {
+        journals.add(journal);
+      } catch (IOException _) {
+        damaged.add(journal);
+      }
+    }
+    files.stream().filter(file -> !readWhole(file, journals)).forEach(damaged::add);
+    return damaged;
   }
 
-  private boolean readWhole(Path file) {
+  private boolean readWhole(Path file, JournalContents journals) {
     boolean whole = true;
-    try (var lines = new BufferedReader(new InputStreamReader(open(file), UTF_8))) {
+    try (var lines = new BufferedReader(new InputStreamReader(open(file, journals), UTF_8))) {
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
         whole &= records.add(line);
       }
@@ -72,12 +84,12 @@ public record AuditSources(LaterRecords records) {
     }
   }
 
-  private static InputStream open(Path file) throws IOException {
+  private static InputStream open(Path file, JournalContents journals) throws IOException {
     if (!file.toString().endsWith(".zst")) {
       return Files.newInputStream(file);
     }
     Zstandard.load();
     // A segment that was still growing has no end.
-    return new ZstdInputStream(Files.newInputStream(file)).setContinuous(true);
+    return new ZstdInputStream(journals.open(file)).setContinuous(true);
   }
 }

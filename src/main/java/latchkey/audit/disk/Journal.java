@@ -2,9 +2,7 @@ package latchkey.audit.disk;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.stream.Collectors.groupingBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,7 +10,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * a power loss, {@link #recover} puts them back.
  */
 final class Journal {
-  private static final String PREFIX = ".journal-";
+  static final String PREFIX = ".journal-";
 
   private static final long SETTLE_AT_BYTES = 4 << 20;
   private static final long SETTLE_AFTER_NS = SECONDS.toNanos(10);
@@ -134,7 +131,7 @@ final class Journal {
     }
     syncHasFailed = true;
     for (String segment : part.segments) {
-      restore(segment, List.of());
+      restore(folder.resolve(segment), new JournalContents());
     }
     syncHasFailed = false;
     Files.deleteIfExists(part.file.path());
@@ -157,23 +154,22 @@ final class Journal {
     return name.startsWith(PREFIX) && !name.startsWith(ownPrefix);
   }
 
-  private void replay(List<Path> files) throws IOException {
-    var entries = new ArrayList<JournalEntry>();
+  private static void replay(List<Path> files) throws IOException {
+    var contents = new JournalContents();
     for (Path file : files.stream().filter(Files::exists).toList()) {
-      entries.addAll(JournalEntry.decode(Files.readAllBytes(file)));
+      contents.add(file);
     }
-    entries.sort(comparingLong(JournalEntry::offset));
-    for (var its : entries.stream().collect(groupingBy(JournalEntry::segment)).entrySet()) {
-      restore(its.getKey(), its.getValue());
+    for (Path segment : contents.segments()) {
+      restore(segment, contents);
     }
   }
 
   /** A segment that has been compressed, deleted or cut shorter than an entry's start stays so. */
-  private void restore(String segment, List<JournalEntry> inOrder) throws IOException {
-    try (var file = FileChannel.open(folder.resolve(segment), WRITE)) {
-      for (JournalEntry entry : inOrder) {
+  private static void restore(Path segment, JournalContents contents) throws IOException {
+    try (var file = FileChannel.open(segment, WRITE)) {
+      for (JournalEntry entry : contents.fitting(segment, file.size())) {
         var bytes = ByteBuffer.wrap(entry.bytes());
-        while (bytes.hasRemaining() && entry.offset() <= file.size()) {
+        while (bytes.hasRemaining()) {
           file.write(bytes, entry.offset() + bytes.position());
         }
       }

@@ -20,6 +20,10 @@ record JournalEntry(String segment, long offset, byte[] bytes) {
   private static final int LEVEL = Feature.AUDIT_JOURNAL.level();
   private static final int HEAD_BYTES = 2 * Integer.BYTES;
 
+  long end() {
+    return offset + bytes.length;
+  }
+
   static ByteBuffer encode(List<JournalEntry> entries) {
     byte[] body = COMMITS.encode(new Commit(entries), LEVEL);
     var stored = ByteBuffer.allocate(HEAD_BYTES + body.length);
@@ -46,7 +50,7 @@ record JournalEntry(String segment, long offset, byte[] bytes) {
         break;
       }
     }
-    entries.removeIf(entry -> !Piece.namesSegment(entry.segment()));
+    entries.removeIf(entry -> entry.offset() < 0 || !Piece.namesSegment(entry.segment()));
     return entries;
   }
 

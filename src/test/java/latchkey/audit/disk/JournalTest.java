@@ -20,11 +20,16 @@ import java.util.stream.Stream;
 import latchkey.audit.Batch;
 import latchkey.audit.Extent;
 import latchkey.audit.Packer;
+import latchkey.audit.Piece;
 import latchkey.audit.Ranges;
 import latchkey.audit.Records;
 import latchkey.audit.Stored;
+import latchkey.feed.View;
 import latchkey.lab.Patience;
 import latchkey.linux.Syncs;
+import latchkey.restore.AuditSources;
+import latchkey.restore.Basis;
+import latchkey.restore.LaterRecords;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,6 +85,20 @@ class JournalTest {
 
     assertThat(heldAfterAStart()).isEqualTo(Extent.of(sent).ranges());
     assertThat(journals()).isEmpty();
+  }
+
+  @Test
+  void aRestoreFindsInTheJournalWhatAMemberThatNeverStartsAgainHadNotSynced() throws IOException {
+    String fields = "\"event\":\"change\",\"outcome\":\"ok\",\"request_id\":\"r\",\"index\":\"5\"";
+    Piece piece = packers.getFirst().add(Batch.of(List.of(Records.of("s0", "a", 1, 1000, fields))));
+    Files.createFile(segment(0));
+    journal.commit(List.of(new JournalEntry(nameOf(0), 0, piece.bytes())));
+    var sources = new AuditSources(new LaterRecords(new Basis(View.EMPTY), 0));
+
+    assertThat(sources.read(dir)).as("damaged files").isEmpty();
+
+    assertThat(sources.records().newestIndex()).isEqualTo(5);
+    assertThat(segment(0)).isEmptyFile();
   }
 
   @Test
