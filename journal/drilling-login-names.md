@@ -33,8 +33,9 @@ That was 136 wrong denials in `peak.json`, from 9,954 logins.
 
 A mint still cannot know that a host is about to use TACACS+ for the first time. That case is a known issue, and `linux-radius` does not depend on the guess.
 
-**A RADIUS login can race a mark too.** The checker took RADIUS to accept every name. A tagged name must be current there, since such a shell may
-ask about commands over TACACS+. One login in `heal-flood.json` was minted just before its name was retired, and rightly refused.
+**A RADIUS login can race a mark too.** One login in `heal-flood.json` was refused under the name that its mint had just offered, since a mark had retired it.
+The first response was to teach the checker that refusal, which was wrong: the design says that RADIUS takes it. The shard now takes the offered name over RADIUS, and the checker demands that.
+Any other tag must be current there, since such a shell may ask about commands over TACACS+.
 
 **A mistake in the checker.** Revoked sign-ins go on asking for tokens, and in a cut region they rightly get some. Those mints were recorded
 with no standing name, so the checker took the level to have been committed late in the run, and called some 900 right denials wrong.

@@ -99,15 +99,22 @@ final class NamedLines {
             : tokenMarks.getOrDefault(signInOn(session), List.of()).stream());
   }
 
-  /** A shell that logs in over RADIUS may ask over TACACS+, so it gets no retired tag. */
+  /** A RADIUS shell may ask over TACACS+, so it gets no retired tag but the one it was offered. */
   private boolean needsACurrentName(Session session) {
-    return !cluster.run.devices().get(session.device()).platform().equals("junos")
-        && !session.user().equals(cluster.run.principals().get(session.principal()).name());
+    return session.ignoredName() && !isPlain(session) && !platformOf(session).equals("junos");
+  }
+
+  private boolean isPlain(Session session) {
+    return session.user().equals(cluster.run.principals().get(session.principal()).name());
+  }
+
+  private String platformOf(Session session) {
+    return cluster.run.devices().get(session.device()).platform();
   }
 
   /** On the other platforms a mint must offer a sign-in name, so its name is judged as one. */
   private boolean isStanding(Session session) {
-    String platform = cluster.run.devices().get(session.device()).platform();
+    String platform = platformOf(session);
     return session.user().equals(session.standingName())
         && (session.ignoredName() || platform.equals("linux") || platform.equals("nxos"));
   }
@@ -115,7 +122,8 @@ final class NamedLines {
   /** A Linux host that has had only RADIUS logins is offered the plain name, even a retired one. */
   private boolean mayPassForAStockSshd(Session session) {
     var mint = Span.of(session.mints().getLast());
-    return cluster.run.devices().get(session.device()).platform().equals("linux")
+    return platformOf(session).equals("linux")
+        && isPlain(session)
         && !session.user().equals(session.standingName())
         && firstTacacsLoginUs.getOrDefault(session.device(), Times.NEVER) >= mint.fromUs()
         && firstRadiusLoginUs.entrySet().stream()

@@ -140,13 +140,15 @@ class LoginNamesTest {
   }
 
   @Test
-  void overRadiusOnlyATaggedNameIsRetired() {
+  void overRadiusOnlyATagThatWasNotOfferedIsRetired() {
     drill.over(Protocol.RADIUS).revoke(TOKEN, ELSEWHERE, 5);
-    drill.standing(TAGGED).named(TAGGED).token(LINUX, 4).send(REDEEM, 0, 6, WEST_0, NO);
+    drill.standing(TAGGED).insistingOn(TAGGED).token(NXOS, 4).send(REDEEM, 0, 6, WEST_0, NO);
+    drill.named(TAGGED).token(LINUX, 4).send(REDEEM, 0, 9, WEST_0, YES);
     assertThat(drill.violations()).isEmpty();
 
-    drill.named("backup").token(LINUX, 4).send(REDEEM, 0, 6, WEST_0, NO);
-    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+    drill.token(LINUX, 4).send(REDEEM, 0, 6, WEST_0, NO);
+    drill.insistingOn("backup").token(LINUX, 4).send(REDEEM, 0, 6, WEST_0, NO);
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL, WRONG_DENIAL);
   }
 
   @Test
