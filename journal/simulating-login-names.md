@@ -53,3 +53,13 @@ The first 100 seeds had 12 failures, which we traced to the first three of these
 - The first planted bug for stop records denied a line that seemed stopped, and was missed in 45 seeds. We believe it harmless, since a read lists the line again before it is judged. The bug now drops the line.
 - A run took backups of a wiped shard that had not yet recovered. Restored from those, the shard rightly waited for an override.
 - Taking a conflict for proof that a close had not applied made a legal permit look like a revoked shell's. That is how the close's retry was found.
+
+## Fresh seeds
+
+At 46da900a, `scripts/simulate.sh 61840000 500` and `scripts/simulate.sh --moving 73920000 500` each had one failure. The clean runs made
+488,335 requests with something revoked, and all were refused. A sweep runs about 0.63 seeds in a CPU-second, in either mode.
+
+| Seed | Cause | State |
+|---|---|---|
+| 61840113 | The simulation asks a server with no view yet, whose real ports would be closed. It read a tagged name at the founding level | The simulation is fixed |
+| 73920231 | All disks of a witness were restored from a backup, amid cuts. A server then restarted with damaged snapshots, and served without marks that its region had enforced | Open. It breaks P9 as that is worded, and no check excuses it. [Members](../docs/members.md) describes nearly the same case as a limit |

@@ -25,6 +25,7 @@ import latchkey.model.Device;
 import latchkey.model.Growth;
 import latchkey.model.JobKey;
 import latchkey.model.Line;
+import latchkey.model.LoginName;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -269,8 +270,9 @@ public final class Server extends Node {
                           caller.port(),
                           caller.remoteAddress(),
                           false));
+          boolean isTagged = LoginName.parse(caller.user()).isTagged();
           return isBlank
-              ? atLevel.apply(world.firstLevel())
+              ? atLevel.apply(isTagged ? Level.NEWEST : world.firstLevel())
               : broker.atLevelFor(caller.user(), atLevel);
         },
         value ->
