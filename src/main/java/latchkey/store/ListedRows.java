@@ -70,12 +70,15 @@ record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, int region) {
         Seen.inRegion(
             region,
             judge.nowMs(),
-            denied || log.rows().stream().anyMatch(row -> row.listed() && judge.mayBeHit(log, row)),
+            denied || judge.mayHaveARevokedShell(log),
             log.fingerprint());
     var rows = new ArrayList<Record>();
     for (Row row : log.rows()) {
       boolean revoked = isHit(log, row) || judge.mayBeHit(log, row);
-      boolean shown = row.listed() || (query.toDisconnect() && allHit && row.isNamed());
+      // A shell that was closed has most likely gone, and is not worth the end of a good one.
+      boolean listedAgain =
+          row.setAside() && revoked && (!query.toDisconnect() || allHit || !tasksOf(log, row).isEmpty());
+      boolean shown = row.listed() || listedAgain || (query.toDisconnect() && allHit && row.isNamed());
       if (!shown || (query.onlyUnstoppable() && !revoked)) {
         continue;
       }
@@ -127,8 +130,7 @@ record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, int region) {
   private LoginPage.Listed named(
       LineLog log, Row row, boolean revoked, boolean barred, List<Row> good, Seen seen) {
     Minted token = row.tokenOn(log.line());
-    List<String> tasks =
-        Lists.keeping(log.sessions().started(), it -> RadiusSession.isOf(it, token));
+    List<String> tasks = tasksOf(log, row);
     Row.Terms terms = row.terms();
     var login =
         new Login(
@@ -138,18 +140,31 @@ record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, int region) {
             0,
             terms.atMs(),
             judge.fate(log, row) == Fate.ENDED ? terms.atMs() : terms.untilMs(),
-            !row.listed(),
+            !row.mayBeOpen(),
             tasks.isEmpty() ? "" : tasks.getFirst(),
             "");
     return new LoginPage.Listed(
         login,
         revoked,
         barred ? Optional.of(Refusal.BARRED) : Optional.empty(),
-        log.open(),
+        shellsOn(log, row),
         seen,
         whereIs(log.line(), row.sinceIndex()),
         tasks.stream().skip(1).toList(),
         good.stream().mapToLong(it -> it.serials().mintIndex()).max().orElse(0));
+  }
+
+  /** Those that its Class proves to be this login's. */
+  private static List<String> tasksOf(LineLog log, Row row) {
+    Minted token = row.tokenOn(log.line());
+    Stream<String> closed = row.setAside() ? log.sessions().gone().stream() : Stream.empty();
+    return Stream.concat(log.sessions().started().stream(), closed)
+        .filter(it -> RadiusSession.isOf(it, token))
+        .toList();
+  }
+
+  private static int shellsOn(LineLog log, Row row) {
+    return Math.max(log.open(), row.setAside() ? 1 : 0);
   }
 
   private UnnamedRow unnamed(LineLog log, Row row, boolean revoked, boolean allHit, Seen seen) {
@@ -164,7 +179,7 @@ record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, int region) {
     return new UnnamedRow(
         line,
         Scope.LINE,
-        log.open(),
+        shellsOn(log, row),
         revoked,
         line.kind() == LineKind.UNASKED,
         seen,
@@ -173,16 +188,9 @@ record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, int region) {
         allHit ? List.of() : hitTasks);
   }
 
-  /**
-   * By a local lock, or by a mark on its box under a later name. And a box that has no record any
-   * more can be reached by no later mark, so its shells are ended now.
-   */
   private boolean isHitOtherwise(Line line, long index) {
-    Line present = estate().underItsPresentRecord(line);
-    return locks.against(present) != null
-        || (!present.equals(line)
-            && judge.view().retirements().ofDevice(present.device()).retiredAt() > index)
-        || (line.kind() == LineKind.UNASKED && estate().devices().get(present.device()) == null);
+    return locks.against(estate().underItsPresentRecord(line)) != null
+        || judge.hitsItsBox(line, index);
   }
 
   private boolean hasANewerRecord(LineLog log) {

@@ -262,13 +262,14 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
 
   private Done close(StoreCommand.Close close, long nowMs) {
     Seen seen = close.seen();
-    var closes = new LineCloses(book, nowMs);
+    Line present = mirror.view().estate().underItsPresentRecord(close.line());
+    var closes = new LineCloses(book, nowMs, home.localLocks().get().against(present) != null);
     if (close.scope() != Scope.LINE) {
       closes.dropNotes(close.line());
     } else if (seen.confirmed()) {
       closes.disconnected(close.line(), seen.fingerprint());
     } else {
-      closes.end(close.line(), seen.fingerprint(), seen.atMs());
+      closes.end(close.line(), seen.fingerprint(), seen.atMs(), seen.barred());
     }
     return Done.DONE;
   }

@@ -226,6 +226,89 @@ class SessionListingTest {
   }
 
   @Test
+  void aMarkListsAClosedShellAgainUntilItsOwnStop() {
+    Session shell = shard.logIn("alice", junos).account(START, "A");
+    shard.close();
+    shard.closeNamesOf(ALICE);
+    shard.runFor(3 * LIFETIME_MS);
+    shard.restart();
+    shard.logIn("alice", junos).account(START, "B").account(STOP, "B");
+    assertThat(tokens(ALL)).isEmpty();
+
+    shard.revoke(shell.token());
+    shard.logIn(shell.signIn, junos, Shard.JUMP_HOST).account(START, "C").account(STOP, "C");
+    assertThat(tokens(LoginQuery.UNSTOPPABLE)).containsExactly(shell.token());
+    shell.account(STOP, "A");
+    assertThat(tokens(ALL)).isEmpty();
+  }
+
+  @Test
+  void orUntilItIsClosedAsRevoked() {
+    Session shell = shard.logIn("alice", junos);
+    var early =
+        new StoreCommand.Close(shell.line, Scope.LINE, page(ALL).logins().getFirst().seen());
+    shard.state.apply(early);
+    shard.revoke(ALICE);
+
+    assertThatThrownBy(() -> shard.state.apply(early)).hasMessageContaining("has changed");
+    assertThat(tokens(ALL)).containsExactly(shell.token());
+    shard.close();
+    assertThat(tokens(ALL)).isEmpty();
+  }
+
+  @Test
+  void aMarkListsAnExpiredShellAgainAfterTheCloseOfItsName() {
+    Session shell = shard.logIn("alice", junos).account(START, "A");
+    shard.runFor(2 * LIFETIME_MS);
+    shard.closeNamesOf(ALICE);
+    shard.runFor(5000);
+    assertThat(tokens(ALL)).isEmpty();
+
+    shard.revoke(ALICE);
+    assertThat(tokens(LoginQuery.UNSTOPPABLE)).containsExactly(shell.token());
+    shard.closeNamesOf(ALICE);
+    assertThat(tokens(ALL)).isEmpty();
+  }
+
+  @Test
+  void aRemovedDevicesLineStaysClosed() {
+    radius();
+    shard.put("other", "192.0.2.2", Platform.JUNOS, new Edit.RemoveDevice("junos"));
+    shard.close();
+    assertThat(tokens(ALL)).isEmpty();
+  }
+
+  @Test
+  void besideAGoodLoginAClosedSessionIsOfferedOnlyByItsId() {
+    Session withNoId = radius();
+    Session known = radius();
+    known.account(START, known.classed("A"));
+    shard.close();
+    radius();
+    shard.revoke(withNoId.token());
+    shard.revoke(known.token());
+
+    assertThat(tokens(LoginQuery.UNSTOPPABLE)).containsExactly(withNoId.token(), known.token());
+    assertThat(page(TO_DISCONNECT).logins())
+        .singleElement()
+        .matches(it -> it.login().task().equals(known.classed("A")) && !it.login().stopped());
+  }
+
+  @Test
+  void aStopWithItsClassUnlistsAClosedLoginBesideAGoodOne() {
+    Session closed = radius();
+    closed.account(START, closed.classed("A"));
+    shard.close();
+    Session good = radius();
+    good.account(START, good.classed("B"));
+    shard.revoke(closed.token());
+    assertThat(tokens(TO_DISCONNECT)).containsExactly(closed.token());
+
+    closed.account(STOP, closed.classed("A"));
+    assertThat(tokens(ALL)).containsExactly(good.token());
+  }
+
+  @Test
   void aMarkOnARenamedDeviceFindsItsEarlierSessionsAndEndsNoWholeLine() {
     Session shell = radius();
     shard.put("renamed", "192.0.2.1", Platform.JUNOS, new Edit.RemoveDevice("junos"));

@@ -79,7 +79,8 @@ final class Accounting {
     LineLog after =
         log.with(
             waiting == Lists.NOWHERE ? log.rows() : counting(log.rows(), waiting, -1),
-            matched != null ? matched : log.sessions().awaitingTheStartOf(stop));
+            matched != null ? matched : log.sessions().awaitingTheStartOf(stop))
+            .settingAsideOnlyWhatMayBeOpen();
     if (after.open() == 0) {
       return after.allStopped();
     }

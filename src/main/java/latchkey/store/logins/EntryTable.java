@@ -73,7 +73,7 @@ public final class EntryTable {
       boolean mayNotAsk = true;
       long since = -1;
       if (entry instanceof LineLog log) {
-        listed = log.open() > 0;
+        listed = log.mayBeOpen();
         mayNotAsk = log.advised() || line.kind() == LineKind.UNASKED;
         since = Long.MAX_VALUE;
         for (Row row : log.rows()) {

@@ -113,6 +113,10 @@ public record Judge(View view, long nowMs, long doubts, boolean lostTheUpgrade) 
         };
   }
 
+  public boolean mayHaveARevokedShell(LineLog log) {
+    return log.rows().stream().anyMatch(row -> row.mayBeOpen() && mayBeHit(log, row));
+  }
+
   public boolean mayBeHit(Note note) {
     return note.revoked() || retiredAt(note.line()) > note.sinceIndex();
   }
@@ -152,11 +156,28 @@ public record Judge(View view, long nowMs, long doubts, boolean lostTheUpgrade) 
       }
       sessions = sessions.without(task -> RadiusSession.isOf(task, token));
       if (outlastsAClose(log, row)) {
-        rows.add(row.asStopped());
+        rows.add(row.withSetAside(row.mayBeOpen() && canBeSetAside(log, row)).asStopped());
       }
     }
     LineLog after = log.with(rows, sessions).pastTheClose(saw);
-    return rows.stream().anyMatch(Row::listed) ? after : after.allStopped();
+    return (rows.stream().anyMatch(Row::listed) ? after : after.allStopped()).owingTheStopsOf(log);
+  }
+
+  /**
+   * Whether a later mark is on the line's box under a later name. And a box that has no record any
+   * more can be reached by no later mark, so its shells are ended now.
+   */
+  public boolean hitsItsBox(Line line, long index) {
+    Line present = view.estate().underItsPresentRecord(line);
+    return (!present.equals(line)
+            && view.retirements().ofDevice(present.device()).retiredAt() > index)
+        || (line.kind() == LineKind.UNASKED
+            && view.estate().devices().get(present.device()) == null);
+  }
+
+  /** An admin looks for revoked shells, and so vouches only for those. */
+  boolean canBeSetAside(LineLog log, Row row) {
+    return log.isUnasked() && !mayBeHit(log, row) && !hitsItsBox(log.line(), row.terms().index());
   }
 
   /** A revoked login must go on denying its port, but is owed no more Disconnect-Requests. */

@@ -1,26 +1,35 @@
 package latchkey.store.logins;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import latchkey.model.Line;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
-import latchkey.store.tables.Lists;
 
-/** Takes one line off the listings. No name comes back by this, which takes a directory change. */
-public record LineCloses(LoginBook book, long nowMs) {
+/**
+ * Takes one line off the listings. No name comes back by this, which takes a directory change.
+ *
+ * @param locked a local lock stands against the line, so that it is listed as revoked
+ */
+public record LineCloses(LoginBook book, long nowMs, boolean locked) {
   /** The device has said that the line, as it was listed, has no session left. */
   public void disconnected(Line line, long fingerprint) {
-    book.keep(withoutSessions(line, fingerprint, nowMs), nowMs);
+    LineLog log = asSeen(line, fingerprint, nowMs);
+    keepWithoutSessions(log, row -> row);
   }
 
   /**
    * An admin vouches for the same, and the logins end too.
    *
    * @param fingerprint 0 if the admin names only the time of a listing
+   * @param seenRevoked that listing showed a revoked login on the line
    */
-  public void end(Line line, long fingerprint, long seenAtMs) {
-    LineLog log = withoutSessions(line, fingerprint, seenAtMs);
-    book.keep(log.with(log.rows().stream().map(Row::asExpired).toList(), log.sessions()), nowMs);
+  public void end(Line line, long fingerprint, long seenAtMs, boolean seenRevoked) {
+    LineLog log = asSeen(line, fingerprint, seenAtMs);
+    if (!seenRevoked && log.isUnasked() && book.judge(nowMs).mayHaveARevokedShell(log)) {
+      throw changed();
+    }
+    keepWithoutSessions(log, row -> row.withSetAside(row.mayBeOpen()).asExpired());
   }
 
   /** Those of the line's principal on its device. */
@@ -30,20 +39,31 @@ public record LineCloses(LoginBook book, long nowMs) {
     }
   }
 
-  private LineLog withoutSessions(Line line, long fingerprint, long seenAtMs) {
-    Judge judge = book.judge(nowMs);
-    LineLog log = book.logOf(line, judge);
+  private LineLog asSeen(Line line, long fingerprint, long seenAtMs) {
+    LineLog log = book.logOf(line, book.judge(nowMs));
     boolean changed =
         fingerprint != 0
             ? log.fingerprint() != fingerprint
             : log.newest(Row.Terms::atMs) >= seenAtMs;
     if (changed && log.open() > 0) {
-      throw new Refused(
-          Refusal.CONFLICT,
-          "The line has changed since it was listed. List it and close it again.");
+      throw changed();
     }
-    return log.with(
-            Lists.keeping(log.rows(), row -> judge.outlastsAClose(log, row)), log.sessions())
-        .allStopped();
+    return log;
+  }
+
+  private static Refused changed() {
+    return new Refused(
+        Refusal.CONFLICT, "The line has changed since it was listed. List it and close it again.");
+  }
+
+  private void keepWithoutSessions(LineLog log, UnaryOperator<Row> change) {
+    Judge judge = book.judge(nowMs);
+    List<Row> rows =
+        log.rows().stream()
+            .filter(row -> judge.outlastsAClose(log, row))
+            .map(change)
+            .map(row -> row.withSetAside(row.setAside() && !locked && judge.canBeSetAside(log, row)))
+            .toList();
+    book.keep(log.with(rows, log.sessions()).allStopped().owingTheStopsOf(log), nowMs);
   }
 }

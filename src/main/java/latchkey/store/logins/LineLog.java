@@ -45,6 +45,10 @@ public record LineLog(
     return open;
   }
 
+  boolean mayBeOpen() {
+    return open() > 0 || hasALoginSetAside();
+  }
+
   /** Changes with each login and each session. */
   public long fingerprint() {
     return (newest(Row.Terms::atMs) * 31 + sessions.started().hashCode()) * 31 + open();
@@ -97,7 +101,7 @@ public record LineLog(
       return with(all, sessions);
     }
     // Half go at once, so that a busy line is not judged whole at each login.
-    unname(all, MOST_ROWS / 2, row -> !row.listed() && (isUnasked() || !live.test(row)));
+    unname(all, MOST_ROWS / 2, row -> !row.mayBeOpen() && (isUnasked() || !live.test(row)));
     unname(all, MOST_ROWS, row -> isUnasked() || !live.test(row));
     unname(all, MOST_LIVE_ROWS, _ -> true);
     return with(all, sessions).asSureIn(all.getFirst().isNamed() ? sureIn : IN_DOUBT);
@@ -106,6 +110,22 @@ public record LineLog(
   /** No session is left. The logins keep their rights. */
   LineLog allStopped() {
     return with(rows.stream().map(Row::asStopped).toList(), sessions.allEnded());
+  }
+
+  /** After a close. Each session that it ended may be that of a login which is set aside. */
+  LineLog owingTheStopsOf(LineLog before) {
+    int earlier = Math.max(before.sessions.owed(), before.sessions.gone().size());
+    return with(rows, sessions.owing(hasALoginSetAside() ? earlier + before.open() - open() : 0));
+  }
+
+  /** After a stop. A login stays set aside while any session that has had none may be its own. */
+  LineLog settingAsideOnlyWhatMayBeOpen() {
+    if (!hasALoginSetAside() || sessions.untracked() > 0 || sessions.owed() > sessions.gone().size()) {
+      return this;
+    }
+    return with(
+        rows.stream().map(row -> row.withSetAside(row.setAside() && mayOweAStop(row))).toList(),
+        sessions);
   }
 
   LineLog with(List<Row> changedRows, Sessions changedSessions) {
@@ -128,12 +148,21 @@ public record LineLog(
     return switch (line.kind()) {
       case SHARED -> Lists.indexOf(earlier, row::sharesASignInWith);
       case UNASKED ->
-          Lists.indexOf(earlier, it -> !row.listed() && !it.listed() && row.sharesASignInWith(it));
+          Lists.indexOf(earlier, it -> !row.mayBeOpen() && !it.mayBeOpen() && row.sharesASignInWith(it));
       case OWN_PORT -> Lists.NOWHERE;
     };
   }
 
-  private boolean isUnasked() {
+  private boolean mayOweAStop(Row row) {
+    return Stream.concat(sessions.started().stream(), sessions.gone().stream())
+        .anyMatch(it -> !RadiusSession.namesAToken(it) || !row.isNamed() || RadiusSession.isOf(it, row.tokenOn(line)));
+  }
+
+  private boolean hasALoginSetAside() {
+    return Lists.indexOf(rows, Row::setAside) != Lists.NOWHERE;
+  }
+
+  boolean isUnasked() {
     return line.kind() == LineKind.UNASKED;
   }
 

@@ -205,7 +205,7 @@ public final class LoginBook {
 
   EntryTable.Shelf shelfOf(Entry entry, long nowMs) {
     return switch (entry) {
-      case LineLog log when log.open() == 0 -> EntryTable.Shelf.STOPPED;
+      case LineLog log when !log.mayBeOpen() -> EntryTable.Shelf.STOPPED;
       case LineLog log when log.newest(Row.Terms::untilMs) <= nowMs ->
           log.line().isOverRadius()
                   && mirror.view().estate().recipientFor(log.line(), mirror.level()) != null

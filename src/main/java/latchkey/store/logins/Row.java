@@ -10,9 +10,11 @@ import latchkey.model.SignIn;
  * @param sinceIndex no mark up to this index hit any of them
  * @param unstarted how many of their sessions have had no start record
  * @param listed whether any session of theirs may be open
+ * @param setAside an admin took one off the list that never asks, before any mark had hit it. The
+ *     shell may have gone on, so a mark lists it again
  */
 public record Row(
-    Serials serials, Terms terms, Breadth breadth, long sinceIndex, int unstarted, boolean listed) {
+    Serials serials, Terms terms, Breadth breadth, long sinceIndex, int unstarted, boolean listed, boolean setAside) {
 
   /** A {@link Minted} without the names, which its line has. */
   public record Serials(
@@ -60,13 +62,13 @@ public record Row(
             by.expiresAtMs(),
             token.serial(),
             token.mintIndex());
-    return new Row(serials, terms, Breadth.TOKEN, terms.index(), 1, true);
+    return new Row(serials, terms, Breadth.TOKEN, terms.index(), 1, true, false);
   }
 
   /** For logins that were redeemed between these two indexes. */
   public static Row unnamed(long sinceIndex, long index, Past past) {
     return new Row(
-        Serials.NONE, new Terms(index, 0, 0, 0, past, ""), Breadth.PRINCIPAL, sinceIndex, 0, true);
+        Serials.NONE, new Terms(index, 0, 0, 0, past, ""), Breadth.PRINCIPAL, sinceIndex, 0, true, false);
   }
 
   public boolean isNamed() {
@@ -85,7 +87,7 @@ public record Row(
   }
 
   public Row withUnstarted(int count) {
-    return new Row(serials, terms, breadth, sinceIndex, count, true);
+    return new Row(serials, terms, breadth, sinceIndex, count, true, setAside);
   }
 
   Row asListed() {
@@ -93,7 +95,15 @@ public record Row(
   }
 
   Row asStopped() {
-    return new Row(serials, terms, breadth, sinceIndex, 0, false);
+    return new Row(serials, terms, breadth, sinceIndex, 0, false, setAside);
+  }
+
+  Row withSetAside(boolean aside) {
+    return new Row(serials, terms, breadth, sinceIndex, unstarted, listed, aside);
+  }
+
+  public boolean mayBeOpen() {
+    return listed || setAside;
   }
 
   Row asExpired() {
@@ -105,12 +115,12 @@ public record Row(
             terms.lastMint(),
             terms.past(),
             terms.from());
-    return new Row(serials, ended, breadth, sinceIndex, unstarted, listed);
+    return new Row(serials, ended, breadth, sinceIndex, unstarted, listed, setAside);
   }
 
   /** A row of its own for one of the tokens that this one stands for. */
   Row narrowedTo(long token) {
-    return new Row(serials.ofToken(token), terms, Breadth.TOKEN, sinceIndex, 0, true);
+    return new Row(serials.ofToken(token), terms, Breadth.TOKEN, sinceIndex, 0, true, false);
   }
 
   boolean sharesASignInWith(Row other) {
@@ -130,6 +140,7 @@ public record Row(
         isNamed() ? Breadth.SIGN_IN : Breadth.PRINCIPAL,
         Math.min(sinceIndex, other.sinceIndex),
         unstarted + other.unstarted,
-        listed || other.listed);
+        listed || other.listed,
+        setAside || other.setAside);
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param started the tasks of the sessions that have had a start and no stop, oldest first
  * @param untracked how many more of those there are, which only a close ends
  * @param gone the tasks of sessions that are known to have ended, and whose stops may still come
+ * @param owed how many stops must match those before no login is {@link Row#setAside} any more
  * @param earlyStops those that matched no start
  * @param heard 32 bits of the ids of the latest records
  */
@@ -21,12 +22,13 @@ public record Sessions(
     List<String> started,
     int untracked,
     List<String> gone,
+    int owed,
     List<LoneStop> earlyStops,
     long[] heard) {
   /** A stop whose start was lost, or is still on its way. */
   public record LoneStop(String task, long heardAtMs) {}
 
-  static final Sessions NONE = new Sessions(List.of(), 0, List.of(), List.of(), new long[0]);
+  static final Sessions NONE = new Sessions(List.of(), 0, List.of(), 0, List.of(), new long[0]);
 
   /** Many times what a device allows at once, so more than this means that stops are being lost. */
   private static final int MOST_STARTED = 256;
@@ -51,7 +53,7 @@ public record Sessions(
   Sessions hearing(SessionRecord record) {
     long[] more = Arrays.copyOfRange(heard, heard.length < MOST_HEARD ? 0 : 1, heard.length + 1);
     more[more.length - 1] = (int) record.id();
-    return new Sessions(started, untracked, gone, earlyStops, more);
+    return new Sessions(started, untracked, gone, owed, earlyStops, more);
   }
 
   Sessions starting(String task) {
@@ -68,7 +70,7 @@ public record Sessions(
       return with(Lists.without(started, at), untracked, gone);
     }
     at = Lists.indexOf(gone, it -> RadiusSession.isSame(it, task));
-    return at == Lists.NOWHERE ? null : with(started, untracked, Lists.without(gone, at));
+    return at == Lists.NOWHERE ? null : with(started, untracked, Lists.without(gone, at)).owing(Math.max(0, owed - 1));
   }
 
   Sessions awaitingTheStartOf(SessionRecord stop) {
@@ -101,12 +103,16 @@ public record Sessions(
     return with(List.of(), 0, without(_ -> true).gone);
   }
 
+  Sessions owing(int stops) {
+    return new Sessions(started, untracked, gone, stops, earlyStops, heard);
+  }
+
   private Sessions with(List<String> open, int more, List<String> ended) {
-    return new Sessions(open, more, ended, earlyStops, heard);
+    return new Sessions(open, more, ended, owed, earlyStops, heard);
   }
 
   private Sessions withEarly(List<LoneStop> stops) {
-    return new Sessions(started, untracked, gone, stops, heard);
+    return new Sessions(started, untracked, gone, owed, stops, heard);
   }
 
   private static <T> List<T> last(int most, List<T> all) {

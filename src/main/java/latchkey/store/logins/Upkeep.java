@@ -80,7 +80,7 @@ public final class Upkeep {
     switch (it.entry()) {
       case LineLog stored -> {
         LineLog log = judge.afterCloses(stored);
-        if (log.open() == 0
+        if (!log.mayBeOpen()
             && log.newest(Row.Terms::untilMs) <= nowMs
             && mayDrop(log, nowMs, oldestMint)) {
           table.remove(log);
@@ -134,8 +134,11 @@ public final class Upkeep {
     } else if (dropped instanceof LineLog log
         && (unasked || log.advised() || !line.loginName().isTagged())) {
       Line principals = Note.lineOf(line.device(), line.user(), unasked);
-      for (Row row : Lists.keeping(judge.afterCloses(log).rows(), Row::listed)) {
-        book.note(principals, judge.view().index(), judge.mayBeHit(log, row), judge.nowMs());
+      for (Row row : Lists.keeping(judge.afterCloses(log).rows(), Row::mayBeOpen)) {
+        boolean hit = judge.mayBeHit(log, row);
+        if (hit || row.listed()) {
+          book.note(principals, judge.view().index(), hit, judge.nowMs());
+        }
       }
     }
   }
