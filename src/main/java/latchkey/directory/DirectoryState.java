@@ -135,7 +135,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   public void enterEra(long era) {
     long[] unsure = tail.chains();
     long basis = view().index() - unsure.length;
-    lastRestore.enterEra(era, basis, view(), unsure);
+    lastRestore.enterEra(era, basis, view(), unsure, nowMs);
     mirror.jumpTo(
         view().renumbered(Math.max(view().index() + 1, lastRestore.firstIndexOf(era)), basis));
     bulks.clear();

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import latchkey.consensus.floor.FloorOverride;
 import latchkey.feed.Delta;
 import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
@@ -54,7 +55,7 @@ final class LastRestore {
   }
 
   /** An override loses changes as a restore does. A restored view has no index until now. */
-  void enterEra(long era, long basis, View before, long[] tail) {
+  void enterEra(long era, long basis, View before, long[] tail, long nowMs) {
     if (before.index() > 0 && Feature.CAUTIOUS_RESTORES.isOnAt(before.level())) {
       // A witness may have missed an earlier override too.
       Restore own = Restore.ofOverride(era, basis, before, tail);
@@ -63,6 +64,10 @@ final class LastRestore {
               Optional.of(state.restore().map(own::after).orElse(own)),
               both(state.heard(), basis),
               List.of());
+    }
+    if (Feature.LOGIN_NAMES.isOnAt(before.level())) {
+      long second = FloorOverride.secondInEra(era, nowMs);
+      state = new State(state.restore().map(it -> it.at(era, second)), state.heard(), state.admins());
     }
   }
 
@@ -92,7 +97,7 @@ final class LastRestore {
     long kept = heard != 0 ? heard : noted;
     return state
         .restore()
-        .filter(restore -> Eras.of(index) < restore.era() && (kept == 0 || index > kept))
+        .filter(restore -> index < restore.firstIndex() && (kept == 0 || index > kept))
         .map(it -> noted == 0 || Eras.of(index) == Eras.of(it.basis()) ? it : it.from(kept));
   }
 

@@ -38,7 +38,7 @@ import latchkey.wire.Since;
  * @param moves the sorted hashes of the moves that it has from after the basis
  * @param newest it has no saved change from after this index, though the audit log may have given
  *     it some from after the basis. 0 if that is not known
- * @param second tells it from other restores to which the clock gave the same era
+ * @param second tells it from others to which the clock gave the same era
  */
 public record Restore(
     long era,
@@ -105,8 +105,8 @@ public record Restore(
         0);
   }
 
-  Restore at(long ownSecond) {
-    return new Restore(era, basis, accounts, grants, devices, tail, moves, newest, ownSecond);
+  Restore at(long ownEra, long ownSecond) {
+    return new Restore(ownEra, basis, accounts, grants, devices, tail, moves, newest, ownSecond);
   }
 
   long firstIndex() {

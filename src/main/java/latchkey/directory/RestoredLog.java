@@ -3,10 +3,8 @@ package latchkey.directory;
 import latchkey.consensus.Position;
 import latchkey.consensus.Replica;
 import latchkey.consensus.ReplicatedLog;
-import latchkey.consensus.floor.FloorOverride;
 import latchkey.consensus.floor.Standing;
 import latchkey.feed.View;
-import latchkey.wire.Feature;
 
 /**
  * The disk that each member of a restored directory starts from: a snapshot at the very end of one
@@ -25,8 +23,7 @@ public record RestoredLog(Standing standing, Position position, ReplicatedLog.Fr
     var position = new Position(term - 1, wallMs);
     var state = new DirectoryState();
     state.mirror().jumpTo(view.renumbered(0, 0));
-    long second = Feature.LOGIN_NAMES.isOnAt(view.level()) ? FloorOverride.secondInEra(wallMs) : 0;
-    state.lastRestore().begin(restore.at(second));
+    state.lastRestore().begin(restore);
     return new RestoredLog(
         Standing.FORMATTED.withVote(term, null),
         position,

@@ -20,11 +20,16 @@ public final class Eras {
   }
 
   /**
-   * For a restore at this second of its era. It may know nothing of an earlier one in the same era,
+   * For a restore or an override at this second of its era. It may know nothing of an earlier one in the same era,
    * whose login names would be current again if it used the same indexes.
    */
   public static long firstIndexOf(long era, long second) {
     return firstIndexOf(era) + (second << BITS_PER_SECOND);
+  }
+
+  /** Whether another restore or override of the same era may lie between these two. */
+  public static boolean mayHaveBegunAgain(long earlier, long later) {
+    return of(later) > 0 && later - earlier >= 1 << BITS_PER_SECOND;
   }
 
   public static long of(long index) {

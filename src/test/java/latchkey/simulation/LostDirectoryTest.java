@@ -678,23 +678,6 @@ class LostDirectoryTest {
   }
 
   @InWorlds
-  void twoRestoresFromOneBackupInOneEraGiveDifferentStandingNames(long seed) {
-    var world = World.threeRegions(seed);
-    var backup = at(world, EAST).backUp();
-    View earlier = loseAllAndRestore(world, backup);
-    View later = loseAllAndRestore(world, backup);
-    for (int tries = 0; tries < 5 && Eras.of(later.index()) != Eras.of(earlier.index()); tries++) {
-      earlier = later;
-      later = loseAllAndRestore(world, backup);
-    }
-
-    assertThat(Eras.of(later.index())).isEqualTo(Eras.of(earlier.index()));
-    assertThat(later.names().standingName(DEPLOY, ROUTER.name()))
-        .isNotEqualTo(earlier.names().standingName(DEPLOY, ROUTER.name()));
-    assertThat(later.marks().horizon()).isGreaterThan(earlier.index());
-  }
-
-  @InWorlds
   void aWitnessBringsBackTheFeatureLevelThatARestoreLost(long seed) {
     var world = new World(new Scheduler(seed), Settings.parse(Map.of()), new Tally());
     world.foundAt(Feature.BACKUPS.level());
@@ -992,23 +975,11 @@ class LostDirectoryTest {
     member.vouchForDisk();
   }
 
-  private static List<List<Member>> shards(World world) {
+  static List<List<Member>> shards(World world) {
     return world.groups().subList(1, world.groups().size());
   }
 
-  private static View loseAllAndRestore(World world, Backup.Contents backup) {
-    List<Server> servers = Region.ALL.stream().flatMap(it -> world.servers(it).stream()).toList();
-    world.directory().forEach(Member::wipe);
-    shards(world).forEach(LostDirectoryTest::rebuildEmpty);
-    at(world, EAST).restoreAlone(backup, world.directory());
-    servers.forEach(Node::kill);
-    servers.forEach(server -> server.snapshots().files.clear());
-    servers.forEach(Node::start);
-    awaitNewEra(world, backup, Region.ALL);
-    return servers.getFirst().view();
-  }
-
-  private static void rebuildEmpty(List<Member> shard) {
+  static void rebuildEmpty(List<Member> shard) {
     shard.forEach(Member::cutPower);
     shard.forEach(Member::wipe);
     shard.getFirst().startWithOverride();
@@ -1037,7 +1008,7 @@ class LostDirectoryTest {
     return new Recovery(world.servers(region).getFirst());
   }
 
-  private static void awaitNewEra(World world, Backup.Contents backup, List<Region> regions) {
+  static void awaitNewEra(World world, Backup.Contents backup, List<Region> regions) {
     awaitEraAfter(world, Eras.of(backup.view().index()), regions);
   }
 

@@ -23,8 +23,11 @@ public record FloorOverride(String reason, Consumer<String> audit) {
     return FloorRules.newEra(era << Position.ERA_SHIFT, wallMs) >>> Position.ERA_SHIFT;
   }
 
-  /** From 0 to 899. It rises for as long as the clock gives the same era. */
-  public static long secondInEra(long wallMs) {
-    return FloorRules.secondInEra(wallMs);
+  /**
+   * From 0 to 4,095. It rises from a quarter of an hour before the clock gives this era, and then
+   * starts again.
+   */
+  public static long secondInEra(long era, long timeMs) {
+    return FloorRules.secondInEra(era, timeMs);
   }
 }

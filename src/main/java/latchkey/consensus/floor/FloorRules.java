@@ -24,6 +24,9 @@ final class FloorRules {
    */
   private static final long LAST_BY_THE_CLOCK = (1 << 22) - (1 << 16);
 
+  /** Their indexes in the feed take up a quarter of an era's. */
+  private static final long SECONDS_TOLD_APART = 4096;
+
   private FloorRules() {}
 
   static Position max(Position a, Position b) {
@@ -77,9 +80,11 @@ final class FloorRules {
     return era << Position.ERA_SHIFT;
   }
 
-  static long secondInEra(long wallMs) {
-    Instant slowsAt = FIRST_ERA.plus(Duration.ofMinutes(LAST_BY_THE_MINUTE));
-    long seconds = Duration.between(slowsAt, Instant.ofEpochMilli(wallMs)).toSeconds();
-    return Math.floorMod(seconds, Duration.ofMinutes(MINUTES_PER_LATER_ERA).toSeconds());
+  static long secondInEra(long era, long timeMs) {
+    long slowed = LAST_BY_THE_MINUTE + (era - LAST_BY_THE_MINUTE) * MINUTES_PER_LATER_ERA;
+    // A disk of the present era takes the next one before the clock gives it.
+    Instant from = FIRST_ERA.plus(Duration.ofMinutes(Math.max(era, slowed) - MINUTES_PER_LATER_ERA));
+    return Math.floorMod(
+        Duration.between(from, Instant.ofEpochMilli(timeMs)).toSeconds(), SECONDS_TOLD_APART);
   }
 }

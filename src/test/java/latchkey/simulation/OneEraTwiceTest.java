@@ -1,0 +1,127 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.LOCKED;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Population.DEPLOY;
+import static latchkey.simulation.world.Population.SWITCH;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import latchkey.feed.Backup;
+import latchkey.feed.Eras;
+import latchkey.feed.View;
+import latchkey.model.Subject;
+import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Node;
+import latchkey.simulation.world.Recovery;
+import latchkey.simulation.world.Region;
+import latchkey.simulation.world.Server;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The directory goes back to one old state twice in a minute, and so gets one era twice (P6). */
+class OneEraTwiceTest {
+  enum Way {
+    RESTORE,
+    OVERRIDE
+  }
+
+  private World world;
+  private Backup.Contents backup;
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, RESTORE, RESTORE",
+    "2, RESTORE, RESTORE",
+    "3, RESTORE, RESTORE",
+    "4, RESTORE, RESTORE",
+    "1, OVERRIDE, OVERRIDE",
+    "2, OVERRIDE, OVERRIDE",
+    "3, OVERRIDE, RESTORE",
+    "4, RESTORE, OVERRIDE"
+  })
+  void aShellThatWasRevokedInBetweenStaysDenied(long seed, Way first, Way second) {
+    begin(seed);
+    loseAll(Region.ALL, first);
+    Shell stolen = logInUnderTheStandingName();
+    assertThat(world.region(WEST).revoke(stolen)).isEqualTo(SAVED);
+    View earlier = viewIn(WEST);
+
+    loseAll(Region.ALL, second);
+
+    assertThat(Eras.of(viewIn(WEST).index())).isEqualTo(Eras.of(earlier.index()));
+    Shell good = logInUnderTheStandingName();
+    assertThat(good.run("show version")).isEqualTo(PERMITTED);
+    assertThat(stolen.run("show version")).isNotEqualTo(PERMITTED);
+    assertThat(good.name()).isNotEqualTo(stolen.name());
+    assertThat(viewIn(WEST).marks().horizon()).isGreaterThan(earlier.index());
+  }
+
+  @InWorlds
+  void aWitnessThatMissedTheSecondTimeHandsOverItsLocks(long seed) {
+    begin(seed);
+    loseAll(Region.ALL, Way.RESTORE);
+    long lock = world.region(WEST).lock(Subject.principal(DEPLOY));
+    world.runFor(ofSeconds(2));
+    world.nodes(WEST).forEach(Node::kill);
+
+    loseAll(WEST.others(), Way.RESTORE);
+    long begun = viewIn(EAST).index();
+    world.nodes(WEST).forEach(Node::start);
+    world.runUntil(() -> world.servers(WEST).stream().allMatch(it -> it.isReady() && it.view().index() >= begun));
+    world.runFor(ofSeconds(3));
+
+    assertThat(Eras.of(begun)).isEqualTo(Eras.of(lock));
+    assertThat(Region.ALL).map(it -> world.region(it).trySignIn(DEPLOY)).containsOnly(LOCKED);
+  }
+
+  /** Returns as a minute begins. */
+  private void begin(long seed) {
+    world = World.threeRegions(seed);
+    backup = recovery().backUp();
+    world.directory().getFirst().backUp();
+    world.runFor(ofMillis(60_000 - world.scheduler().wallMs() % 60_000));
+  }
+
+  private void loseAll(List<Region> regions, Way way) {
+    List<Server> servers = regions.stream().flatMap(it -> world.servers(it).stream()).toList();
+    world.directory().forEach(Member::wipe);
+    LostDirectoryTest.shards(world).stream()
+        .filter(shard -> regions.contains(shard.getFirst().region()))
+        .forEach(LostDirectoryTest::rebuildEmpty);
+    if (way == Way.RESTORE) {
+      recovery().restoreAlone(backup, world.directory());
+    } else {
+      world.directory().getFirst().rollBack();
+      world.directory().getFirst().startWithOverride();
+      world.directory().forEach(Node::start);
+    }
+    servers.forEach(Node::kill);
+    servers.forEach(server -> server.snapshots().files.clear());
+    servers.forEach(Node::start);
+    LostDirectoryTest.awaitNewEra(world, backup, regions);
+  }
+
+  private Shell logInUnderTheStandingName() {
+    Client west = world.region(WEST);
+    var signedIn = west.signIn(DEPLOY);
+    String name = west.connect(signedIn, SWITCH).mint().attempt().value().standingUser();
+    return west.open(west.connectAs(name, signedIn, SWITCH));
+  }
+
+  private Recovery recovery() {
+    return new Recovery(world.region(EAST).server());
+  }
+
+  private View viewIn(Region region) {
+    return world.region(region).server().view();
+  }
+}
