@@ -2,6 +2,7 @@ package latchkey.cli;
 
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 /** The part of {@code latchkey logins close} that brings plain names back. */
 record NameClosing(Connection connection, String credential, RetiredNamesReply listing) {
   private static final String PRINCIPAL = "principal:";
+  private static final String KEPT_BY_THE_ERA =
+      ", but every plain name stays retired until the era is closed. See: latchkey logins close --era --dry-run";
 
   /**
    * By the ids of subjects.
@@ -37,6 +40,7 @@ record NameClosing(Connection connection, String credential, RetiredNamesReply l
    * @param unseen left retired, because this admin has not listed them since they were retired
    * @param failed left retired, or not known to be closed
    * @param stillRetired how many others there are
+   * @param kindsLeft which of era, principal and device have a retirement that is left
    */
   record Report(
       List<String> closed,
@@ -44,20 +48,15 @@ record NameClosing(Connection connection, String credential, RetiredNamesReply l
       List<String> unseen,
       Map<String, String> failed,
       List<String> unanswered,
-      int stillRetired) {
+      int stillRetired,
+      List<String> kindsLeft) {
     boolean isComplete() {
       return unseen.isEmpty() && failed.isEmpty() && unanswered.isEmpty();
     }
 
     List<String> describe(boolean dryRun) {
       var lines = new ArrayList<String>();
-      String verb = dryRun ? "Would bring back " : "Brought back ";
-      closed.forEach(
-          id ->
-              lines.add(
-                  notRetired.contains(id)
-                      ? "Nothing is retired for " + id + "."
-                      : verb + namesOf(id) + "."));
+      closed.forEach(id -> lines.add(describeClosed(id, dryRun)));
       for (String id : unseen) {
         lines.add(
             "Left retired, since you have not listed it since the last revocation: %s. Run this with --dry-run, and then check the boxes."
@@ -75,6 +74,22 @@ record NameClosing(Connection connection, String credential, RetiredNamesReply l
                 .formatted(stillRetired));
       }
       return lines;
+    }
+
+    /** A plain name works only where its principal, the device and the era are all closed. */
+    private String describeClosed(String id, boolean dryRun) {
+      boolean keptByTheEra = kindsLeft.contains(RetiredNamesReply.ERA);
+      if (notRetired.contains(id)) {
+        return "Nothing is retired for " + id + (keptByTheEra ? " itself" + KEPT_BY_THE_ERA : ".");
+      }
+      if (keptByTheEra) {
+        return (dryRun ? "Would close " : "Closed ") + id + KEPT_BY_THE_ERA;
+      }
+      String others =
+          kindsLeft.stream().filter(it -> !it.equals(kindOf(id))).collect(joining(" or "));
+      return (dryRun ? "Would bring back " : "Brought back ")
+          + namesOf(id)
+          + (others.isEmpty() ? "." : ", except where the " + others + " has yet to be closed.");
     }
   }
 
@@ -133,6 +148,22 @@ record NameClosing(Connection connection, String credential, RetiredNamesReply l
   }
 
   Report close(List<String> ids, @Nullable String reason, boolean dryRun) throws IOException {
+    Report report = closeAsSeen(ids, reason, dryRun);
+    Set<String> closed = Set.copyOf(report.closed());
+    listing.retired().stream()
+        .map(Retired::subject)
+        .filter(id -> !closed.contains(id))
+        .map(NameClosing::kindOf)
+        .distinct()
+        .forEach(report.kindsLeft()::add);
+    return report;
+  }
+
+  private static String kindOf(String id) {
+    return id.replaceFirst(":.*", "");
+  }
+
+  private Report closeAsSeen(List<String> ids, @Nullable String reason, boolean dryRun) throws IOException {
     Set<String> wanted = Set.copyOf(ids);
     List<Retired> retired =
         listing.retired().stream().filter(it -> wanted.contains(it.subject())).toList();
@@ -144,7 +175,8 @@ record NameClosing(Connection connection, String credential, RetiredNamesReply l
             new ArrayList<>(),
             new TreeMap<>(),
             listing.unanswered(),
-            listing.retired().size() - retired.size());
+            listing.retired().size() - retired.size(),
+            new ArrayList<>());
     Long now = listing.seen();
     if (now == null) {
       return report;
