@@ -103,15 +103,17 @@ final class LastRestore {
 
   /** Each index is heard once, so that a late copy does not undo an admin's unlock. */
   Taken take(LateDenials late, Mirror mirror) {
-    if (lacking(late.index(), mirror.view()).isEmpty()) {
+    Restore restore = lacking(late.index(), mirror.view()).orElse(null);
+    if (restore == null) {
       return new Taken(mirror.index(), List.of());
     }
-    List<String> lines = late.more() ? late.applyTo(mirror) : takeLastPiece(late, mirror);
+    long since = restore.keptOf(late.index());
+    List<String> lines = late.more() ? late.applyTo(mirror, since) : takeLastPiece(late, mirror, since);
     return new Taken(mirror.index(), lines);
   }
 
   /** Below level 4 no denials bring admins. */
-  private List<String> takeLastPiece(LateDenials sent, Mirror mirror) {
+  private List<String> takeLastPiece(LateDenials sent, Mirror mirror, long since) {
     var admins = new LateAdmins(state.admins());
     LateDenials late = admins.correct(sent);
     List<Account> needed = admins.neededFrom(late, state.restore().orElseThrow(), mirror.view());
@@ -122,7 +124,7 @@ final class LastRestore {
         new State(state.restore(), both(state.heard(), late.index()), admins.with(needed).taken());
     return Stream.of(
             needed.stream().map(it -> "take admin principal:" + it.principal().name()).toList(),
-            late.applyTo(mirror),
+            late.applyTo(mirror, since),
             late.locksBroughtBack(mirror.view()))
         .flatMap(List::stream)
         .toList();

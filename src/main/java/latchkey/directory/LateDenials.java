@@ -2,8 +2,11 @@ package latchkey.directory;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import latchkey.directory.Restore.Known;
@@ -138,17 +141,21 @@ record LateDenials(
     return ChangeRules.hasAnAdminAfter(Stream.concat(marks.stream(), locks).toList(), view);
   }
 
-  /** Gives one line for each removal and mark, in words for an operator. */
-  List<String> applyTo(Mirror mirror) {
+  /**
+   * Gives one line for each removal and mark, in words for an operator.
+   *
+   * @param since the witness's locks are from after this index
+   */
+  List<String> applyTo(Mirror mirror, long since) {
     List<Edit> removals = removalsFrom(mirror.view().estate());
     if (!removals.isEmpty()) {
       mirror.step(new Delta.Edited(removals));
     }
     var prints = new DevicePrints(mirror.view().estate());
-    List<Mark> written = marksNewTo(mirror.view(), prints);
-    written.stream()
-        .gather(Gatherers.windowFixed(Mark.MAX_PER_CHANGE))
-        .forEach(some -> mirror.step(new Delta.Marked(some)));
+    var written = new ArrayList<>(write(marksNewTo(mirror.view(), prints), mirror));
+    if (Feature.SEPARATE_LOCKS.isOnAt(mirror.level())) {
+      furtherLocks(mirror.view().marks(), since).forEach(some -> written.addAll(write(some, mirror)));
+    }
     if (Feature.CAUTIOUS_RESTORES.isOnAt(mirror.level())) {
       mirror.step(new Delta.Lost(lostAddresses(prints), more ? new long[0] : new long[] {index}));
     }
@@ -156,6 +163,32 @@ record LateDenials(
             removals.stream().map(LateDenials::describe),
             written.stream().map(it -> Names.fold(it.kind().name()) + ' ' + it.subject().id()))
         .toList();
+  }
+
+  private static List<Mark> write(List<Mark> marks, Mirror mirror) {
+    marks.stream()
+        .gather(Gatherers.windowFixed(Mark.MAX_PER_CHANGE))
+        .forEach(some -> mirror.step(new Delta.Marked(some)));
+    return marks;
+  }
+
+  /**
+   * Each lock is released on its own, so a subject needs as many from after that index as the
+   * witness has. One change can add only one, so they come in rounds.
+   */
+  private Collection<List<Mark>> furtherLocks(Marks own, long since) {
+    var counted = new HashMap<Subject, Long>();
+    var rounds = new TreeMap<Long, List<Mark>>();
+    for (Mark mark : marks) {
+      Marks.Standing standing = own.standings().get(mark.subject().id());
+      if (mark.kind() == Mark.Kind.LOCK && standing != null && standing.lockedAt() != 0) {
+        long place = counted.merge(mark.subject(), 1L, Long::sum);
+        if (place > standing.locks().filter(it -> it.index() > since).count()) {
+          rounds.computeIfAbsent(place, _ -> new ArrayList<>()).add(mark);
+        }
+      }
+    }
+    return rounds.values();
   }
 
   private List<Prefix> lostAddresses(DevicePrints now) {

@@ -179,7 +179,7 @@ public record Restore(
     return new Restore(
             now.era, since, notAddedSince, now.grants, now.devices, now.tail, now.moves, 0, 0)
         .denialsIn(earlier)
-        .applyTo(mirror);
+        .applyTo(mirror, since);
   }
 
   /** Whether a view from after the basis is one that the directory has had itself. */
@@ -187,10 +187,14 @@ public record Restore(
     return LongStream.of(tail).anyMatch(chain -> chain == late.chain());
   }
 
+  /** An earlier restore, which a witness at this index missed too, may have lost any change. */
+  long keptOf(long lateIndex) {
+    return Eras.of(lateIndex) < Eras.of(basis) ? 0 : basis;
+  }
+
   /** What another view of the lost directory denies, and the restored one may allow. */
   LateDenials denialsIn(View late) {
-    // An earlier restore, which this witness missed too, may have lost any of its changes.
-    long since = Eras.of(late.index()) < Eras.of(basis) ? 0 : basis;
+    long since = keptOf(late.index());
     Estate estate = late.estate();
     Marks marks = late.marks();
     List<Known> changed =
@@ -236,7 +240,7 @@ public record Restore(
     return Stream.concat(
         marks.revokedKeys().map(Mark::revoke),
         marks
-            .locks()
+            .standings().values().flatMap(Marks.Standing::locks)
             .filter(lock -> lock.index() > since)
             .map(lock -> new Mark(Mark.Kind.LOCK, lock.subject(), 0)));
   }

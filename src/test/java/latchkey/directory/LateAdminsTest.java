@@ -67,6 +67,22 @@ class LateAdminsTest {
   }
 
   @Test
+  void eachLostLockComesBackOnceBesideOneThatWasKept() throws IOException {
+    state.apply(new DirectoryCommand.Found(job("first", 1), Level.NEWEST));
+    state.mirror().step(lockOfKey("first", 2));
+    lost.jumpTo(state.mirror().view());
+    state.lastRestore().begin(Restore.of(1, lost.index(), lost.index(), lost.view()));
+    state.mirror().jumpTo(lost.view().renumbered(0, 0));
+    state.enterEra(1);
+    lost.step(lockOfKey("first", 2));
+    lost.step(lockOfKey("first", 2));
+
+    assertThat(handOver(lost.view())).hasSize(2).allMatch(it -> it.startsWith("lock key:"));
+    assertThat(handOver(lose(new Edit.RemoveRole("none")))).isEmpty();
+    assertThat(state.locksOn(Subject.key("first", 2)).standing()).hasSize(3);
+  }
+
+  @Test
   void noneIsTakenWhileAnotherRemains() throws IOException {
     overrideWith(job("first", 1), job("second", 2));
 
