@@ -58,11 +58,12 @@ final class DeviceMerge {
             .toList();
   }
 
-  /** One of them may have become the first. */
+  /** If one of them has become the first, the box has not moved, and keeps them all. */
   private static List<String> otherAddresses(DeviceSpec given, Device stored) {
     Prefix first = Specs.prefix(Specs.required(given.address(), "address"));
-    return stored.addresses().stream()
-        .filter(it -> !it.equals(first) && !it.equals(stored.prefix()))
+    List<Prefix> kept = stored.addresses().contains(first) ? stored.addresses() : stored.otherAddresses();
+    return kept.stream()
+        .filter(it -> !it.equals(first))
         .map(Prefix::toString)
         .toList();
   }

@@ -628,6 +628,16 @@ class ChangePlanTest {
   }
 
   @Test
+  void anExportWithOnlyTheIpv6AddressLeavesABoxBoth(@TempDir Path dir) throws IOException {
+    apply("'devices': [%s]", R1.replace("'s'", "'s', 'other_addresses': ['2001:db8::1']"));
+    var both = estate.devices().get("r1").addresses();
+
+    sync(dir, "Name,IP Address,Platform", "r1,2001:db8::1/64,ios");
+
+    assertThat(estate.devices().get("r1").addresses()).isEqualTo(both.reversed());
+  }
+
+  @Test
   void anExportReplacesOnlyTheGroupsThatItsColumnsGive(@TempDir Path dir) throws IOException {
     apply("'devices': [%s]", R1.replace("'s'", "'s', 'groups': ['pci', 'role-edge', 'site-a']"));
 
