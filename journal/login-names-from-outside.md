@@ -73,7 +73,7 @@ The stories could not find this. It came from asking what the argument for safet
 
 The new case in `LostDirectoryTest` requires that both restores get the same era. It fails in all four worlds without the fix, and passes with it.
 The lab's script passed afterwards too, but its restores fell in different minutes, so that shows only that restores still work.
-An override still begins at its era's first index. Two overrides from the same old disk within one era may therefore have the same fault. That was not tried.
+Overrides had the same fault. [One era twice](one-era-twice.md) has the fix that replaced this one.
 
 ## What this does not show
 

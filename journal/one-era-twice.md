@@ -1,0 +1,23 @@
+# One era twice
+
+A standing name's tag is a hash of an index, so no index may be used twice. The clock gives one era for each minute, or from 2029 for each quarter hour.
+[Two restores](login-names-from-outside.md#two-restores-in-one-era) in one era had been told apart by the second at which `restore` ran. Overrides had not.
+
+`OneEraTwiceTest` loses everything twice within a minute, and revokes a shell in between. RESULT
+
+| Option | Judgement |
+|---|---|
+| Put the second into the override's term | Not built. Terms are shared with the frozen levels, and the floor does not know the level |
+| Wait until the era has passed | Not built. It adds up to a minute to an outage, and later up to 15 |
+| Take the second from the time of the era's first entry | Chosen. Every member has that time, and one rule serves restores and overrides. It also covers the output of one `restore` being used twice |
+
+The first entry can come long after the era was chosen. And a disk of the present era takes the next one, before the clock gives it.
+So the count starts 15 minutes before the era, and runs for 4,096 s before it starts again. An era usually leaves about 6% of its indexes unused, and at most 25%.
+
+Distinct indexes brought a fault of their own. A witness that saw only the first beginning took the second for a catch-up within its era, and so lifted its own locks.
+It now hands over what it denies before any image that is 65,536 indexes ahead, except in the first era. The directory takes that from any index below its own first.
+
+## What is left
+
+- A backup or disk from below level 5 still begins at its era's first index, since those levels are frozen. Two restores of it in one era, each followed by an upgrade, can give the same tags. That was not tried.
+- Two beginnings of one era that lie a multiple of 4,096 s apart use the same indexes. So do any two while the log's time is ahead of every clock.
