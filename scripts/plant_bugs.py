@@ -235,11 +235,11 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "a-stop-ends-rights": [
         (
             "store/logins/Accounting",
-            "? after.allStopped()",
-            "? after.with(List.of(), Sessions.NONE)",
+            "return after.allStopped()",
+            "return after.with(List.of(), Sessions.NONE)",
         )
     ],
-    "any-stop-empties-a-listing": [("store/logins/Accounting", "after.open() == 0 ?", "true ?")],
+    "any-stop-empties-a-listing": [("store/logins/Accounting", "after.open() == 0", "true")],
     # A server's kept yes
     "no-flush-on-a-mark": [("server/LineCache", ">= core.mirror.touches().latest(line)", ">= 0")],
     "a-kept-yes-outlives-its-login": [
