@@ -64,7 +64,10 @@ def region_starts_cold(scene):
     """While cut, with one server's snapshots deleted and the other's replayed."""
     servers = scene.fleet.servers_in("east")
     everything = [*scene.fleet.members_in("east"), *servers]
-    revoked, live, unspent = scene.login("east"), scene.login("east"), scene.token("east")
+    revoked, unspent = scene.login("east"), scene.token("east")
+    # Such a restart ends the IOS logins of a principal that has had any revocation since them.
+    live = scene.redeem(scene.token("east", sign_in=scene.sign_in("east", scene.fleet.jobs[6])))
+    sibling = scene.redeem(scene.token("east", "nxos"))
     old = expect(poll(lambda: disks.copy(servers[1].snapshot_dir), 10), "a snapshot")
     saved = scene.revoke("west", revoked).got
     scene.seconds_to_deny(revoked, servers, saved, DENY_S)
@@ -83,6 +86,7 @@ def region_starts_cold(scene):
     expect(poll(all_deny, 60, 0.02), "the region to answer again")
     seconds = time.time() - began
     scene.expect_permitted(live)
+    scene.expect_permitted(sibling)
     # The disks could as well be backups from before this token was spent.
     earlier = scene.devices.redeem(servers[0], Use(unspent))
     expect(earlier.answer == NO, "a token from before the power loss to be dead", earlier)
