@@ -163,7 +163,8 @@ record NameClosing(Connection connection, String credential, RetiredNamesReply l
     return id.replaceFirst(":.*", "");
   }
 
-  private Report closeAsSeen(List<String> ids, @Nullable String reason, boolean dryRun) throws IOException {
+  private Report closeAsSeen(List<String> ids, @Nullable String reason, boolean dryRun)
+      throws IOException {
     Set<String> wanted = Set.copyOf(ids);
     List<Retired> retired =
         listing.retired().stream().filter(it -> wanted.contains(it.subject())).toList();

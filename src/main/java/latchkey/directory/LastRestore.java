@@ -67,7 +67,8 @@ final class LastRestore {
     }
     if (Feature.LOGIN_NAMES.isOnAt(before.level())) {
       long second = FloorOverride.secondInEra(era, nowMs);
-      state = new State(state.restore().map(it -> it.at(era, second)), state.heard(), state.admins());
+      state =
+          new State(state.restore().map(it -> it.at(era, second)), state.heard(), state.admins());
     }
   }
 
@@ -108,7 +109,8 @@ final class LastRestore {
       return new Taken(mirror.index(), List.of());
     }
     long since = restore.keptOf(late.index());
-    List<String> lines = late.more() ? late.applyTo(mirror, since) : takeLastPiece(late, mirror, since);
+    List<String> lines =
+        late.more() ? late.applyTo(mirror, since) : takeLastPiece(late, mirror, since);
     return new Taken(mirror.index(), lines);
   }
 

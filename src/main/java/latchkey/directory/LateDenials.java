@@ -154,7 +154,8 @@ record LateDenials(
     var prints = new DevicePrints(mirror.view().estate());
     var written = new ArrayList<>(write(marksNewTo(mirror.view(), prints), mirror));
     if (Feature.SEPARATE_LOCKS.isOnAt(mirror.level())) {
-      furtherLocks(mirror.view().marks(), since).forEach(some -> written.addAll(write(some, mirror)));
+      furtherLocks(mirror.view().marks(), since)
+          .forEach(some -> written.addAll(write(some, mirror)));
     }
     if (Feature.CAUTIOUS_RESTORES.isOnAt(mirror.level())) {
       mirror.step(new Delta.Lost(lostAddresses(prints), more ? new long[0] : new long[] {index}));

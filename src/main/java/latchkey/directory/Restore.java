@@ -240,7 +240,9 @@ public record Restore(
     return Stream.concat(
         marks.revokedKeys().map(Mark::revoke),
         marks
-            .standings().values().flatMap(Marks.Standing::locks)
+            .standings()
+            .values()
+            .flatMap(Marks.Standing::locks)
             .filter(lock -> lock.index() > since)
             .map(lock -> new Mark(Mark.Kind.LOCK, lock.subject(), 0)));
   }

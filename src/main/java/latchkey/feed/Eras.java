@@ -20,8 +20,8 @@ public final class Eras {
   }
 
   /**
-   * For a restore or an override at this second of its era. It may know nothing of an earlier one in the same era,
-   * whose login names would be current again if it used the same indexes.
+   * For a restore or an override at this second of its era. It may know nothing of an earlier one
+   * in the same era, whose login names would be current again if it used the same indexes.
    */
   public static long firstIndexOf(long era, long second) {
     return firstIndexOf(era) + (second << BITS_PER_SECOND);

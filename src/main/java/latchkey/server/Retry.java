@@ -51,7 +51,8 @@ record Retry(Optional<Digest> asSent, boolean marksInId, Optional<Retry> before,
     Marks.Standing standing = view.marks().standings().get(subject.id());
     if (saved.index() <= knownIndex) {
       return standing != null
-          && (standing.revokedAt() == saved.index() || standing.locks().anyMatch(it -> it.index() == saved.index()));
+          && (standing.revokedAt() == saved.index()
+              || standing.locks().anyMatch(it -> it.index() == saved.index()));
     }
     return view.marks().horizon() >= saved.index()
         || (standing != null && standing.revokedAt() >= saved.index());

@@ -50,7 +50,8 @@ final class EraCrossing implements Download.Fetch {
   private boolean crosses(Page.Part part) {
     return Feature.BACKUPS.isOnAt(mirror.level())
         && (Eras.of(part.index()) > Eras.of(mirror.index())
-            || (Feature.LOGIN_NAMES.isOnAt(mirror.level()) && Eras.mayHaveBegunAgain(mirror.index(), part.index())));
+            || (Feature.LOGIN_NAMES.isOnAt(mirror.level())
+                && Eras.mayHaveBegunAgain(mirror.index(), part.index())));
   }
 
   /** Gives the index of the first image that may be taken. */

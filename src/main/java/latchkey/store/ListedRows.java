@@ -68,17 +68,17 @@ record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, int region) {
     boolean denied = line.kind() == LineKind.UNASKED ? allHit : judge.isBarred(log);
     var seen =
         Seen.inRegion(
-            region,
-            judge.nowMs(),
-            denied || judge.mayHaveARevokedShell(log),
-            log.fingerprint());
+            region, judge.nowMs(), denied || judge.mayHaveARevokedShell(log), log.fingerprint());
     var rows = new ArrayList<Record>();
     for (Row row : log.rows()) {
       boolean revoked = isHit(log, row) || judge.mayBeHit(log, row);
       // A shell that was closed has most likely gone, and is not worth the end of a good one.
       boolean listedAgain =
-          row.setAside() && revoked && (!query.toDisconnect() || allHit || !tasksOf(log, row).isEmpty());
-      boolean shown = row.listed() || listedAgain || (query.toDisconnect() && allHit && row.isNamed());
+          row.setAside()
+              && revoked
+              && (!query.toDisconnect() || allHit || !tasksOf(log, row).isEmpty());
+      boolean shown =
+          row.listed() || listedAgain || (query.toDisconnect() && allHit && row.isNamed());
       if (!shown || (query.onlyUnstoppable() && !revoked)) {
         continue;
       }

@@ -76,7 +76,10 @@ class OneEraTwiceTest {
     loseAll(WEST.others(), Way.RESTORE);
     long begun = viewIn(EAST).index();
     world.nodes(WEST).forEach(Node::start);
-    world.runUntil(() -> world.servers(WEST).stream().allMatch(it -> it.isReady() && it.view().index() >= begun));
+    world.runUntil(
+        () ->
+            world.servers(WEST).stream()
+                .allMatch(it -> it.isReady() && it.view().index() >= begun));
     world.runFor(ofSeconds(3));
 
     assertThat(Eras.of(begun)).isEqualTo(Eras.of(lock));

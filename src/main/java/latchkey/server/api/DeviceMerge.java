@@ -61,10 +61,8 @@ final class DeviceMerge {
   /** If one of them has become the first, the box has not moved, and keeps them all. */
   private static List<String> otherAddresses(DeviceSpec given, Device stored) {
     Prefix first = Specs.prefix(Specs.required(given.address(), "address"));
-    List<Prefix> kept = stored.addresses().contains(first) ? stored.addresses() : stored.otherAddresses();
-    return kept.stream()
-        .filter(it -> !it.equals(first))
-        .map(Prefix::toString)
-        .toList();
+    List<Prefix> kept =
+        stored.addresses().contains(first) ? stored.addresses() : stored.otherAddresses();
+    return kept.stream().filter(it -> !it.equals(first)).map(Prefix::toString).toList();
   }
 }

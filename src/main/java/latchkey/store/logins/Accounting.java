@@ -78,8 +78,8 @@ final class Accounting {
     int waiting = matched == null ? placeAwaiting(log, stop.task()) : Lists.NOWHERE;
     LineLog after =
         log.with(
-            waiting == Lists.NOWHERE ? log.rows() : counting(log.rows(), waiting, -1),
-            matched != null ? matched : log.sessions().awaitingTheStartOf(stop))
+                waiting == Lists.NOWHERE ? log.rows() : counting(log.rows(), waiting, -1),
+                matched != null ? matched : log.sessions().awaitingTheStartOf(stop))
             .settingAsideOnlyWhatMayBeOpen();
     if (after.open() == 0) {
       return after.allStopped();

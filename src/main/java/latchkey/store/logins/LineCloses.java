@@ -62,7 +62,8 @@ public record LineCloses(LoginBook book, long nowMs, boolean locked) {
         log.rows().stream()
             .filter(row -> judge.outlastsAClose(log, row))
             .map(change)
-            .map(row -> row.withSetAside(row.setAside() && !locked && judge.canBeSetAside(log, row)))
+            .map(
+                row -> row.withSetAside(row.setAside() && !locked && judge.canBeSetAside(log, row)))
             .toList();
     book.keep(log.with(rows, log.sessions()).allStopped().owingTheStopsOf(log), nowMs);
   }

@@ -120,7 +120,9 @@ public record LineLog(
 
   /** After a stop. A login stays set aside while any session that has had none may be its own. */
   LineLog settingAsideOnlyWhatMayBeOpen() {
-    if (!hasALoginSetAside() || sessions.untracked() > 0 || sessions.owed() > sessions.gone().size()) {
+    if (!hasALoginSetAside()
+        || sessions.untracked() > 0
+        || sessions.owed() > sessions.gone().size()) {
       return this;
     }
     return with(
@@ -148,14 +150,19 @@ public record LineLog(
     return switch (line.kind()) {
       case SHARED -> Lists.indexOf(earlier, row::sharesASignInWith);
       case UNASKED ->
-          Lists.indexOf(earlier, it -> !row.mayBeOpen() && !it.mayBeOpen() && row.sharesASignInWith(it));
+          Lists.indexOf(
+              earlier, it -> !row.mayBeOpen() && !it.mayBeOpen() && row.sharesASignInWith(it));
       case OWN_PORT -> Lists.NOWHERE;
     };
   }
 
   private boolean mayOweAStop(Row row) {
     return Stream.concat(sessions.started().stream(), sessions.gone().stream())
-        .anyMatch(it -> !RadiusSession.namesAToken(it) || !row.isNamed() || RadiusSession.isOf(it, row.tokenOn(line)));
+        .anyMatch(
+            it ->
+                !RadiusSession.namesAToken(it)
+                    || !row.isNamed()
+                    || RadiusSession.isOf(it, row.tokenOn(line)));
   }
 
   private boolean hasALoginSetAside() {

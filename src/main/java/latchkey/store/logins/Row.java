@@ -14,7 +14,13 @@ import latchkey.model.SignIn;
  *     shell may have gone on, so a mark lists it again
  */
 public record Row(
-    Serials serials, Terms terms, Breadth breadth, long sinceIndex, int unstarted, boolean listed, boolean setAside) {
+    Serials serials,
+    Terms terms,
+    Breadth breadth,
+    long sinceIndex,
+    int unstarted,
+    boolean listed,
+    boolean setAside) {
 
   /** A {@link Minted} without the names, which its line has. */
   public record Serials(
@@ -68,7 +74,13 @@ public record Row(
   /** For logins that were redeemed between these two indexes. */
   public static Row unnamed(long sinceIndex, long index, Past past) {
     return new Row(
-        Serials.NONE, new Terms(index, 0, 0, 0, past, ""), Breadth.PRINCIPAL, sinceIndex, 0, true, false);
+        Serials.NONE,
+        new Terms(index, 0, 0, 0, past, ""),
+        Breadth.PRINCIPAL,
+        sinceIndex,
+        0,
+        true,
+        false);
   }
 
   public boolean isNamed() {

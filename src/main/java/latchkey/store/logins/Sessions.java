@@ -70,7 +70,9 @@ public record Sessions(
       return with(Lists.without(started, at), untracked, gone);
     }
     at = Lists.indexOf(gone, it -> RadiusSession.isSame(it, task));
-    return at == Lists.NOWHERE ? null : with(started, untracked, Lists.without(gone, at)).owing(Math.max(0, owed - 1));
+    return at == Lists.NOWHERE
+        ? null
+        : with(started, untracked, Lists.without(gone, at)).owing(Math.max(0, owed - 1));
   }
 
   Sessions awaitingTheStartOf(SessionRecord stop) {
