@@ -3,7 +3,9 @@
 A standing name's tag is a hash of an index, so no index may be used twice. The clock gives one era for each minute, or from 2029 for each quarter hour.
 [Two restores](login-names-from-outside.md#two-restores-in-one-era) in one era had been told apart by the second at which `restore` ran. Overrides had not.
 
-`OneEraTwiceTest` loses everything twice within a minute, and revokes a shell in between. RESULT
+`OneEraTwiceTest` loses everything twice within a minute, and revokes a shell in between.
+Before the fix, that shell ran again after two overrides, in both worlds tried. After a restore and then an override it stayed denied, but the indexes went back, so the horizon lay below the restore's sign-ins.
+An override and then a restore was sound. All four orders now pass.
 
 | Option | Judgement |
 |---|---|
@@ -14,7 +16,7 @@ A standing name's tag is a hash of an index, so no index may be used twice. The 
 The first entry can come long after the era was chosen. And a disk of the present era takes the next one, before the clock gives it.
 So the count starts 15 minutes before the era, and runs for 4,096 s before it starts again. An era usually leaves about 6% of its indexes unused, and at most 25%.
 
-Distinct indexes brought a fault of their own. A witness that saw only the first beginning took the second for a catch-up within its era, and so lifted its own locks.
+Distinct indexes brought a fault of their own. A witness that saw only the first beginning took the second for a catch-up within its era, and so lifted its own locks, in four worlds of four.
 It now hands over what it denies before any image that is 65,536 indexes ahead, except in the first era. The directory takes that from any index below its own first.
 
 ## What is left
