@@ -16,6 +16,9 @@ Its load has one login a second for each server, with about 20 commands and 16 r
 
 The loaded rows are weak evidence. The first run had tests beside it and more uneven devices, and a build between the two gave 86 in one run and about 60 on some servers of others. Every target was missed.
 
+Two runs at a4a1ca0e, which has the new login names, gave 52 and 56 for a loaded server, 30 and 39 for its members, and 171 and 167 MB. An idle server showed 43 and 21.
+In the second run, 12 of those were the thread that rewrites snapshots, and the loop and the audit threads were as before. The first run did not list its threads. So a window of 8 s is too short for the idle figure.
+
 ## What a wake-up costs
 
 I expected system calls and syncs to be the cost, and planned a shorter path for records. A profile said otherwise: the kernel had about a tenth of a loaded server's time, and `fdatasync` 1%.
