@@ -55,7 +55,9 @@ final class LoginsCommand implements Callable<Integer> {
       var asked = CompletableFuture.supplyAsync(() -> NameClosing.list(connection, credential));
       LoginsReply reply = new LoginPages(connection.client(), credential, query).read(after, limit);
       NameClosing names = Connection.await(asked).orElse(null);
-      List<Retired> retired = names == null ? List.of() : names.bearingOn(user, device);
+      // A name that is shown can be closed, and --unstoppable hides the shells that would revive.
+      List<Retired> retired =
+          names == null || unstoppable ? List.of() : names.bearingOn(user, device);
       output.report(reply, describe(reply, retired));
       try {
         if (output.print("")) {

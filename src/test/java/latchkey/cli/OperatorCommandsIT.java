@@ -87,6 +87,7 @@ class OperatorCommandsIT {
         .contains("west: enforced", "logins close --user job-2")
         .doesNotContain("west-nxos-0");
     assertThat(fleet.logIn("job-2", device, "0")).isEqualTo("no (barred)");
+    assertThat(run(0, "logins --user job-2 --unstoppable")).doesNotContain("job-2");
     assertThat(run(0, "logins --user job-2")).containsPattern("west-nxos-0 .* revoked");
 
     Path key = Files.writeString(dir.resolve("key"), lab.file().jobs().get(2).key());
