@@ -52,7 +52,7 @@ No workload file has changed, and no seed of `RandomRunsTest`. Those seeds do pl
 | Change | Verdict |
 |---|---|
 | The drill's `mayPassForAStockSshd` | An excuse that was added after a failed run. It covers only denials, and less than the design allows. It stands for a known issue, `LinuxOffersTest.atItsFirstLoginOverTacacs` |
-| The drill's `needsACurrentName` | NEEDS |
+| The drill's `needsACurrentName` | It excused, and after 2 s demanded, the refusal over RADIUS of an offered name that the shard rightly takes. It now holds only for a name that was not offered |
 | The drill's `keptUntilUs` | It excuses any denial after a stop once the login is a minute old. So the drill tests further sessions only within that minute. `RecordsTest` waits for three |
 | `Names.mayShareLines`, `Upgrade.mayBarThePlainName`, `doubtFromUs` | Each excuses more denials than the rules need, as [the list of excuses](../docs/excuses.md) says |
 | `EditStory.hasARetiredName` | Called for, and only about good shells |
@@ -65,6 +65,7 @@ No workload file has changed, and no seed of `RandomRunsTest`. Those seeds do pl
 | `LocksTest`, `LateAdminsTest`, `MarkingTest`, `security-job-marks-made-up-tokens.py`, `denial-two-witnesses-in-turn…` | As strict, for the new behaviour |
 | `OverloadTest` logs in until a mint is throttled, 5 to 30 times, where it did so exactly 5 times | A looser bound, because a login now counts for its own size |
 | `UpgradeIT` starts only from 0.4.0 | Called for. `OlderReleasesIT` has the three older releases, with no load |
+| `OlderReleasesIT` repeats its audit search until it is whole | Eased after a failure. Just after an upgrade from 0.1.0, a search lacks the old records for a while |
 | The independent check has logouts in 28 sequences, not 14 | A changed workload, and no lighter |
 | The known-issue harness, and each checker's rule for one cut link | Stricter |
 
@@ -107,6 +108,7 @@ gave way to `Names`, `Outages`, `Retirements` and `Lines`.
 | Four of `MovesTest` removed, and five restated | A, B, D | `MovesTest`. A moved shell gets `no_login`, and not `barred` |
 | All four of `ListingsTest` | D | The same stories. The login must be listed where it was opened |
 | Those of `LostDirectoryTest` about moves | C, D | The same stories. A login under the revoked shell's own name must now be refused too |
+| `ChangesTest.puttingARemovedDeviceBackRevivesNoLogin` | D | The same, with `no_login` |
 | One of `PausedServerTest` | A | The stop must end the listing |
 | `GrowthTest.aRenamedDeviceInherits…` | C, D | `aRenameEndsTheLogins…` |
 | `LedgerTest.aRemovedDeviceIsSentItsRequests…` | D | `aRemovedDevicesRequestsGoBy…` |
@@ -117,3 +119,39 @@ gave way to `Names`, `Outages`, `Retirements` and `Lines`.
 
 ## Scripts of faults that earlier releases fixed
 
+Eleven scripts have left `faults/`.
+
+| Script | Replacement |
+|---|---|
+| `revocation-nxos-lost-start` | `RevokedPlainShellsTest.aSecondShellWhoseStartIsLostStaysDenied` |
+| `revocation-second-rebuild-gives-a-lost-shells-name-again` | `LoginRightsTest.aShardThatHasLostEveryDisk…` |
+| `denial-ended-login-bars-the-next-one`, `denial-forgotten-further-session…`, `denial-late-stop-of-a-reused-task-id…`, `denial-stray-look-up-never-ends` | `LoginRightsTest`, `RecordsTest`. Under a standing name, as on `linux`, a mark now denies those good shells by design |
+| `permit-late-start-outlives-a-stop…` | Withdrawn (A) |
+| `report-junos-stop-of-a-further-session…`, `report-radius-lost-start-hides-a-session` | A row of the limits |
+| `report-reopened-junos-shell-vanishes` | None; see above |
+| `denial-junos-read-only-netconf-role…` | `JunosPatternsTest.aUserWhoMayOnlySeeItGetsNoNetconf` |
+
+Another 154 scripts are kept outside the repository. These ones assert withdrawn behaviour, in their set-up or their verdict. None of those assertions
+is that a revoked shell is denied.
+
+| Script | Asserts | Replacement |
+|---|---|---|
+| `denial-close-cuts-good-shells` | The name `+1` (C) | `OperatorCommandsIT.closingAUsersLinesSpares…` |
+| `denial-closed-shell-is-lost-to-own-ports` | One name on two platforms (C) | `MovesTest.theLateStopOfAClosedShell…`, `RecordsTest` |
+| `denial-linux-record-from-another-address` | The plain name after a mark (B) | `LoginRightsTest.aLinuxShellMayNameAnyRemoteAddress` and `noRecordRevives…` |
+| `denial-second-address-returns` | The same (B, C) | `OtherAddressesTest.aGoodShellMayUseEitherAddress…`, which is less strict: no address returns in it |
+| `records_and_names`, the case `the_clock_is_set_back` | A denial after a stop (A) | `SessionListingTest.aLineIsListedUntil…` |
+| `devices_and_files`, the case `nxos_words_its_logout` | The same (A) | `ActivityTest`, which checks that such a record is a stop |
+
+The scripts log in under the offered name, each shell with its own sign-in. At level 5 their shells therefore seldom share a line, and most of those about
+revocations pass without testing much. So 15 of them were also run with shells under the plain or standing name, and with a try of the plain name at each later login.
+All 15 passed.
+
+Of the scripts as they stand, 72 were run, those about shells first. The six above failed, each at the assertion named.
+The only other failure was one case of `field_cases`. It takes a login for listed if `latchkey logins` prints its user's name, and that command now also
+names the retired plain name. With that sentence ignored, both of its cases about listings pass.
+
+## Not checked
+
+The other scripts were not run. They include many of those about restores, searches, rights and overload.
+I read the diffs of the checkers and of the tests about shells. I did not read the planted bugs, the drill's rules below level 5, or most of the new tests outside login names.

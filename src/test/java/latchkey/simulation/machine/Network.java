@@ -44,7 +44,6 @@ public final class Network {
   private final List<Runnable> heldByIsolation = new ArrayList<>();
   private final RoundTrips roundTrips;
   private long silentSinceMs;
-  private boolean hasTunnels = true;
   private Runnable onChange = () -> {};
 
   public Network(Scheduler scheduler, long wanRoundTripMs) {
@@ -99,15 +98,6 @@ public final class Network {
 
   public void setBulkRate(int from, int to, int bytesPerMs) {
     paths[from][to].bulkBytesPerMs = bytesPerMs;
-  }
-
-  /** For a scenario that needs a call to stay on a slow path. */
-  public void closeTunnels() {
-    hasTunnels = false;
-  }
-
-  boolean hasTunnels() {
-    return hasTunnels;
   }
 
   public boolean isOpen(int from, int to) {

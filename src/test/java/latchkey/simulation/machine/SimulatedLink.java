@@ -21,9 +21,6 @@ public record SimulatedLink(Network network, SimulatedProcess caller) implements
   @Override
   public CompletableFuture<byte[]> callThrough(
       String carrier, String processId, Lane lane, byte[] request, long timeoutMs) {
-    if (!network.hasTunnels()) {
-      return Link.super.callThrough(carrier, processId, lane, request, timeoutMs);
-    }
     return send(
         carrier,
         lane,
