@@ -23,6 +23,9 @@ Without the upgrade it was denied. The upgrade's survey had skipped all lines th
 So a user with a revoked Junos shell that is open at the commit now loses the plain name until a close. I found this by putting an upgrade into the story of
 `revocation-coarse-unasked-shell-is-forgotten`.
 
+**A script of a fixed fault had been deleted with no replacement.** `report-reopened-junos-shell-vanishes.py` demands that a Junos line which was closed
+while its login was good is listed again at its revocation. Nothing withdraws that, and the script is back.
+
 | Test that had lost its hold on level 5 | Now |
 |---|---|
 | `OtherAddressesTest.noEditOfAddressesRevivesARevokedShell` was pinned to level 4. Its named replacement has no second addresses | Its 1,000 seeds run at both levels. `norOneWhoseDeviceWasRevoked` adds 1,000 with marks on devices |
@@ -40,7 +43,6 @@ every command from such a record, in the TACACS+ layer, which the simulation lea
 | `ConnectionTest`, two rows | After a pause of 2.5 or 2.9 s, an undecided command was denied before 3 s. It is now denied at 3.2 or 3.6 s, or 1.1 s later still under a lease | Weaker, on purpose. A device with a fallback may run a revoked shell's command meanwhile, and the same holds at 5 s. The old rule denied good commands. The two histories look alike, so this is a limit, but it now errs toward the permit |
 | `Revocations.isAbout` | A mark on a device need not stop a shell whose box already has another record | A new excuse for a permit, which the design does not state. Under the plain name, that shell runs beside its user's next login. 0.4.0 denied it. A mark on its token, sign-in or user still stops it |
 | `Revocations.isClosedOver` | A revoked shell may run if an admin closed its plain name while it was open | The design calls for it |
-| `faults/report-reopened-junos-shell-vanishes.py`, removed | A Junos line that was closed while its login was good came back on the list at its revocation | Weaker, and not called for by the design. Only a later request or start record lists it again |
 | `Listings.mayOmit` | An open Junos shell may be missing from a listing in more cases, such as a stop on its line after a start that came during any fault | Follows from F, but is wider than that needs |
 | Random runs before their upgrade | A login has one session, and no line is closed | A lighter workload than level 4 had, so no random upgrade meets such lines. `UntrackedShellsTest` has one closed line |
 | `LoginRightsTest.noRecordRevivesARevokedShell…` | It replaces five known issues, but never tries a retired name | Weak by itself. `RevokedPlainShellsTest` and `aRetiredNameIsRefused…` do try it |
@@ -66,6 +68,7 @@ No workload file has changed, and no seed of `RandomRunsTest`. Those seeds do pl
 | `OverloadTest` logs in until a mint is throttled, 5 to 30 times, where it did so exactly 5 times | A looser bound, because a login now counts for its own size |
 | `UpgradeIT` starts only from 0.4.0 | Called for. `OlderReleasesIT` has the three older releases, with no load |
 | `OlderReleasesIT` repeats its audit search until it is whole | Eased after a failure. Just after an upgrade from 0.1.0, a search lacks the old records for a while |
+| The independent check's `region_starts_cold` gives its live IOS shell another job | Changed after a failure, but called for: after a restart in doubt, any revocation of a principal ends its IOS logins. It now also demands a permit for a sibling on NX-OS |
 | The independent check has logouts in 28 sequences, not 14 | A changed workload, and no lighter |
 | The known-issue harness, and each checker's rule for one cut link | Stricter |
 
@@ -119,7 +122,7 @@ gave way to `Names`, `Outages`, `Retirements` and `Lines`.
 
 ## Scripts of faults that earlier releases fixed
 
-Eleven scripts have left `faults/`.
+Ten scripts have left `faults/`.
 
 | Script | Replacement |
 |---|---|
@@ -128,7 +131,6 @@ Eleven scripts have left `faults/`.
 | `denial-ended-login-bars-the-next-one`, `denial-forgotten-further-session…`, `denial-late-stop-of-a-reused-task-id…`, `denial-stray-look-up-never-ends` | `LoginRightsTest`, `RecordsTest`. Under a standing name, as on `linux`, a mark now denies those good shells by design |
 | `permit-late-start-outlives-a-stop…` | Withdrawn (A) |
 | `report-junos-stop-of-a-further-session…`, `report-radius-lost-start-hides-a-session` | A row of the limits |
-| `report-reopened-junos-shell-vanishes` | None; see above |
 | `denial-junos-read-only-netconf-role…` | `JunosPatternsTest.aUserWhoMayOnlySeeItGetsNoNetconf` |
 
 Another 154 scripts are kept outside the repository. These ones assert withdrawn behaviour, in their set-up or their verdict. None of those assertions
@@ -148,8 +150,8 @@ revocations pass without testing much. So 15 of them were also run with shells u
 All 15 passed.
 
 Of the scripts as they stand, 72 were run, those about shells first. The six above failed, each at the assertion named.
-The only other failure was one case of `field_cases`. It takes a login for listed if `latchkey logins` prints its user's name, and that command now also
-names the retired plain name. With that sentence ignored, both of its cases about listings pass.
+The only other failure was one case of `field_cases`. It takes a login for listed if `latchkey logins` prints its user's name, and that command also
+named the retired plain name. With that sentence ignored, both of its cases about listings pass. `--unstoppable` no longer prints it.
 
 ## Not checked
 
