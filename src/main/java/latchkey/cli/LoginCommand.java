@@ -7,7 +7,7 @@ import java.util.concurrent.Callable;
 import latchkey.api.SignInReply;
 import latchkey.api.SignInRequest;
 import latchkey.client.Client;
-import latchkey.lab.LabFile;
+import latchkey.config.LabFile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -104,7 +104,9 @@ public final class Main {
     if (args.length == 3
         && args[1].equals("--config")
         && Commands.named(args[0]) instanceof ProcessCommands.Run process) {
-      InLab.obeyHandicaps();
+      if (System.getProperty(InLab.FOLDER) != null) {
+        InLab.obeyHandicaps();
+      }
       process.config = Path.of(args[2]);
       return process;
     }

@@ -11,8 +11,8 @@ import latchkey.api.ClusterReply;
 import latchkey.client.Client;
 import latchkey.client.NoAnswerException;
 import latchkey.client.ProblemException;
-import latchkey.lab.Grower;
-import latchkey.lab.Patience;
+import latchkey.config.Grower;
+import latchkey.runtime.Patience;
 import org.jspecify.annotations.Nullable;
 
 /**

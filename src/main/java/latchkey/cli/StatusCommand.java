@@ -13,7 +13,7 @@ import latchkey.api.LevelReply;
 import latchkey.client.Client;
 import latchkey.client.NoAnswerException;
 import latchkey.client.ProblemException;
-import latchkey.lab.Grower;
+import latchkey.config.Grower;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

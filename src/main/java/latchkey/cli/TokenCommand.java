@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import latchkey.api.TokenReply;
-import latchkey.lab.LabFile;
+import latchkey.config.LabFile;
 import latchkey.model.LoginName;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -19,6 +19,7 @@ import latchkey.api.AuditReply;
 import latchkey.api.SignInRequest;
 import latchkey.client.Client;
 import latchkey.client.HttpsTransport;
+import latchkey.config.LabFile;
 import latchkey.drill.history.Change;
 import latchkey.drill.history.Clock;
 import latchkey.drill.history.History;
@@ -26,7 +27,6 @@ import latchkey.drill.history.Run;
 import latchkey.drill.history.Search;
 import latchkey.drill.history.SignIn;
 import latchkey.drill.history.Trace;
-import latchkey.lab.LabFile;
 import tools.jackson.databind.JsonNode;
 
 /** Searches a cluster's audit log for a run's records, as an admin would (P13). */

@@ -24,15 +24,15 @@ import latchkey.api.SignInRequest;
 import latchkey.api.SubjectKind;
 import latchkey.client.Client;
 import latchkey.client.HttpsTransport;
+import latchkey.config.LabFile;
 import latchkey.drill.history.Clock;
 import latchkey.drill.history.FaultSpan;
 import latchkey.drill.history.ShutOut;
 import latchkey.drill.workload.Fault;
-import latchkey.lab.LabFile;
-import latchkey.lab.Patience;
 import latchkey.lab.demo.Answer;
 import latchkey.lab.demo.Terminal;
 import latchkey.model.JobKey;
+import latchkey.runtime.Patience;
 
 /**
  * A job with an open shell, which an admin shuts out of its region with a local lock. It then tries

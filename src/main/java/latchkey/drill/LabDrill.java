@@ -10,6 +10,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import latchkey.client.Client;
+import latchkey.config.LabFile;
 import latchkey.drill.faults.Faults;
 import latchkey.drill.faults.Overloads;
 import latchkey.drill.history.Clock;
@@ -24,7 +25,6 @@ import latchkey.lab.FleetSize;
 import latchkey.lab.Folders;
 import latchkey.lab.Keeper;
 import latchkey.lab.Lab;
-import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
 
 /**

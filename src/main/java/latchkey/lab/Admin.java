@@ -21,7 +21,10 @@ import latchkey.api.SignInRequest;
 import latchkey.client.Client;
 import latchkey.client.HttpsTransport;
 import latchkey.config.ClusterFolder;
+import latchkey.config.Grower;
+import latchkey.config.LabFile;
 import latchkey.config.Topology;
+import latchkey.runtime.Patience;
 
 /** What the lab asks of a cluster. It uses the API with the admin key, as any operator would. */
 final class Admin implements AutoCloseable {

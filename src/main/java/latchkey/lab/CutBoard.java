@@ -3,6 +3,7 @@ package latchkey.lab;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import latchkey.config.JsonFiles;
 import latchkey.lab.wan.Cuts;
 
 /** How a command tells the keeper which cuts it wants, and learns that they are in force. */

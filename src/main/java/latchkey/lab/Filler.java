@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Set;
 import latchkey.client.Client;
 import latchkey.config.ClusterFolder;
+import latchkey.config.JsonFiles;
+import latchkey.config.LabFile;
 import latchkey.config.Topology;
 
 /** Puts a generated fleet into a cluster, on this machine or on others. */

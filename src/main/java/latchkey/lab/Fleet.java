@@ -15,6 +15,7 @@ import latchkey.api.DeviceSpec;
 import latchkey.api.GrantSpec;
 import latchkey.api.PrincipalSpec;
 import latchkey.api.RoleSpec;
+import latchkey.config.LabFile;
 import latchkey.model.JobKey;
 import latchkey.model.Names;
 import latchkey.model.Passwords;

@@ -12,7 +12,9 @@ import latchkey.linux.Syncs;
 
 /** Makes a process that a lab has launched suffer the slow disk and the isolation it is given. */
 public final class InLab {
-  private static final String FOLDER = "latchkey.lab.folder";
+  /** The property that marks such a process. A constant, so asking loads none of the lab. */
+  public static final String FOLDER = "latchkey.lab.folder";
+
   private static final String PROCESS = "latchkey.lab.process";
   private static final Duration SYNC_STEP = Duration.ofMillis(1);
 
@@ -22,13 +24,8 @@ public final class InLab {
     return List.of("-D" + FOLDER + "=" + folder.dir(), "-D" + PROCESS + "=" + id);
   }
 
-  /** Does nothing in a process that no lab has launched. */
   public static void obeyHandicaps() {
-    String dir = System.getProperty(FOLDER);
-    if (dir == null) {
-      return;
-    }
-    var folder = new LabFolder(Path.of(dir));
+    var folder = new LabFolder(Path.of(System.getProperty(FOLDER)));
     var own = new Handicaps(folder, System.getProperty(PROCESS));
     Syncs.delayBy(() -> awaitDisk(own));
     Map<String, Handicaps> others = new ConcurrentHashMap<>();

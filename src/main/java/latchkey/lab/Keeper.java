@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import latchkey.lab.wan.Wan;
+import latchkey.runtime.Patience;
 
 /**
  * The one process of a lab that is no part of the cluster. It relays traffic between the regions,

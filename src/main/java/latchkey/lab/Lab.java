@@ -17,8 +17,12 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import latchkey.config.Grower;
+import latchkey.config.JsonFiles;
+import latchkey.config.LabFile;
 import latchkey.config.Topology;
 import latchkey.lab.wan.Cuts;
+import latchkey.runtime.Patience;
 import org.jspecify.annotations.Nullable;
 
 /**

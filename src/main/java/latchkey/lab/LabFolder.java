@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import latchkey.config.ClusterFolder;
+import latchkey.config.LabFile;
 
 /** Where a lab keeps things. Its folder is also the one that {@code init} writes. */
 record LabFolder(Path dir) {

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import latchkey.config.JsonFiles;
 import latchkey.config.Topology;
 import latchkey.lab.wan.Wan;
 import org.jspecify.annotations.Nullable;

@@ -15,7 +15,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import latchkey.config.JsonFiles;
 import latchkey.linux.OtherProcess;
+import latchkey.runtime.Patience;
 
 /** Launches and signals a lab's JVMs. It acts only on processes that it has a pid file for. */
 final class Processes {

@@ -10,7 +10,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import latchkey.config.LabFile;
 import latchkey.lab.JavaCommand.Cache;
+import latchkey.runtime.Patience;
 import org.jspecify.annotations.Nullable;
 
 /**

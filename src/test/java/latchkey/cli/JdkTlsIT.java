@@ -7,11 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import latchkey.config.LabFile;
 import latchkey.lab.Lab;
-import latchkey.lab.LabFile;
 import latchkey.lab.LabOptions;
-import latchkey.lab.Patience;
 import latchkey.lab.demo.TestFleet;
+import latchkey.runtime.Patience;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

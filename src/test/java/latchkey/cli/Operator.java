@@ -9,10 +9,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import latchkey.config.LabFile;
 import latchkey.lab.Folders;
 import latchkey.lab.Lab;
-import latchkey.lab.LabFile;
-import latchkey.lab.Patience;
+import latchkey.runtime.Patience;
 
 /** Does to a lab what the runbook says, and notes for the checker when each process was down. */
 final class Operator {

@@ -18,7 +18,7 @@ import latchkey.audit.Ranges;
 import latchkey.audit.Records;
 import latchkey.audit.Stored;
 import latchkey.audit.Trail;
-import latchkey.lab.Patience;
+import latchkey.runtime.Patience;
 import latchkey.server.audit.Platforms;
 import latchkey.server.audit.Remasking;
 import org.junit.jupiter.api.Test;

@@ -7,7 +7,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
-import latchkey.lab.LabFile;
+import latchkey.config.LabFile;
 
 /** What tshark makes of one server's replies to one device. It captures no other traffic. */
 final class Capture implements AutoCloseable {

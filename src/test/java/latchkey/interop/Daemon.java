@@ -10,8 +10,8 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import latchkey.lab.Patience;
 import latchkey.lab.demo.TestFleet;
+import latchkey.runtime.Patience;
 
 /** A program that listens on loopback, and can be killed and started again on the same port. */
 abstract class Daemon implements AutoCloseable {

@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import latchkey.config.LabFile;
+import latchkey.runtime.Patience;
 
 /** The current audit files of some of a lab's servers, read afresh at each call. */
 public record AuditLog(List<LabFile.Server> servers) {

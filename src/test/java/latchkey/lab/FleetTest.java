@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import latchkey.lab.LabFile.Device;
+import latchkey.config.LabFile.Device;
 import org.junit.jupiter.api.Test;
 
 class FleetTest {

@@ -10,8 +10,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import latchkey.config.LabFile;
 import latchkey.lab.Folders;
-import latchkey.lab.LabFile;
 
 /** Each process's state on disk (a data directory, or a server's snapshots) and an earlier copy. */
 final class Disks {

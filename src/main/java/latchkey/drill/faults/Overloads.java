@@ -8,11 +8,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import latchkey.config.LabFile;
 import latchkey.drill.history.Clock;
 import latchkey.drill.history.FaultSpan;
 import latchkey.drill.workload.Fault;
 import latchkey.lab.Lab;
-import latchkey.lab.LabFile;
 
 /**
  * Finds when a region was overloaded: when the CPUs that one of its servers or store members may

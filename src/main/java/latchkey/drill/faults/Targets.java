@@ -8,11 +8,11 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import latchkey.config.LabFile;
 import latchkey.drill.workload.Fault;
 import latchkey.drill.workload.Fault.Role;
 import latchkey.drill.workload.Fault.Which;
 import latchkey.lab.Lab;
-import latchkey.lab.LabFile;
 
 /** Chooses the processes that faults hit. A process is under one fault at a time. */
 final class Targets {

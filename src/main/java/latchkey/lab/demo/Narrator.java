@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import latchkey.lab.Patience;
+import latchkey.runtime.Patience;
 
 /** Times each step of the story, checks its answer, and prints one line for it. */
 public final class Narrator {

@@ -7,11 +7,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import latchkey.client.Transport;
+import latchkey.config.LabFile;
 import latchkey.lab.Folders;
 import latchkey.lab.Lab;
-import latchkey.lab.LabFile;
-import latchkey.lab.Patience;
 import latchkey.model.Refusal;
+import latchkey.runtime.Patience;
 
 /** What happens in the demo, and what each answer must be. */
 final class Story {

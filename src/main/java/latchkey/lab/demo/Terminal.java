@@ -11,7 +11,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import latchkey.config.Endpoint;
-import latchkey.lab.LabFile;
+import latchkey.config.LabFile;
 import latchkey.tacacs.Arguments;
 import latchkey.tacacs.AuthenticationContinue;
 import latchkey.tacacs.AuthenticationReply;

@@ -9,7 +9,7 @@ import latchkey.api.SignInRequest;
 import latchkey.api.SubjectKind;
 import latchkey.client.Client;
 import latchkey.client.Transport;
-import latchkey.lab.LabFile;
+import latchkey.config.LabFile;
 
 /**
  * An engineer or a job at the API. A method gives one request, which may be asked more than once:

@@ -36,7 +36,7 @@ import latchkey.audit.Records;
 import latchkey.audit.Search;
 import latchkey.audit.Stored;
 import latchkey.formats.Samples;
-import latchkey.lab.Patience;
+import latchkey.runtime.Patience;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -22,13 +22,13 @@ import latchkey.client.Client;
 import latchkey.client.HttpsTransport;
 import latchkey.client.Transport;
 import latchkey.config.Endpoint;
-import latchkey.lab.LabFile;
-import latchkey.lab.Patience;
+import latchkey.config.LabFile;
 import latchkey.radius.Attribute;
 import latchkey.radius.Code;
 import latchkey.radius.MalformedPacketException;
 import latchkey.radius.Packet;
 import latchkey.radius.Secret;
+import latchkey.runtime.Patience;
 import latchkey.tacacs.AuthorizationReply;
 
 /** Logs a lab's jobs in to its devices, each through the first server of the device's region. */

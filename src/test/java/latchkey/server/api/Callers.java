@@ -21,7 +21,7 @@ import java.util.UUID;
 import latchkey.api.ChangesRequest;
 import latchkey.api.Json;
 import latchkey.api.PrincipalSpec;
-import latchkey.lab.LabFile;
+import latchkey.config.LabFile;
 import latchkey.link.Pem;
 import latchkey.model.JobKey;
 import latchkey.model.Keyring;

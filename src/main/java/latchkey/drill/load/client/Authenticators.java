@@ -3,7 +3,7 @@ package latchkey.drill.load.client;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
-import latchkey.lab.LabFile;
+import latchkey.config.LabFile;
 import latchkey.model.Totp;
 
 /** The engineers' code generators. Each gives out a step once, and only a code that must work. */

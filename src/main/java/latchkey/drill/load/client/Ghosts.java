@@ -4,11 +4,11 @@ import static latchkey.drill.history.Clock.MILLISECOND;
 
 import java.util.ArrayList;
 import java.util.List;
+import latchkey.config.LabFile;
 import latchkey.drill.history.Session;
 import latchkey.drill.load.client.Accounts.Holder;
 import latchkey.drill.load.plan.Plan;
 import latchkey.drill.load.plan.Stage;
-import latchkey.lab.LabFile;
 
 /**
  * Revoked sign-ins that go on asking every server for tokens, to show that no fault revives them.

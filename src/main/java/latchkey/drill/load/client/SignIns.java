@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import latchkey.api.SignInRequest;
 import latchkey.client.Client;
+import latchkey.config.LabFile;
 import latchkey.drill.history.Clock;
 import latchkey.drill.history.SignIn;
 import latchkey.drill.load.client.Accounts.Holder;
@@ -17,7 +18,6 @@ import latchkey.drill.load.plan.Plan;
 import latchkey.drill.load.plan.Stage;
 import latchkey.drill.workload.RateCurve;
 import latchkey.drill.workload.Workload;
-import latchkey.lab.LabFile;
 
 /** Signs engineers and jobs in: before the run, at the workload's rate, and after a refusal. */
 public final class SignIns {

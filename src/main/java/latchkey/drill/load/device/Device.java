@@ -7,12 +7,12 @@ import java.net.InetAddress;
 import java.util.BitSet;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import latchkey.config.LabFile;
 import latchkey.drill.history.Answer;
 import latchkey.drill.load.plan.Part;
 import latchkey.drill.load.plan.Servers;
 import latchkey.drill.load.plan.Stage;
 import latchkey.drill.workload.Workload;
-import latchkey.lab.LabFile;
 import org.jspecify.annotations.Nullable;
 
 /** One simulated device: its habits, its terminals and the server that it keeps to. */

@@ -11,13 +11,13 @@ import java.util.Optional;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import latchkey.config.LabFile;
 import latchkey.drill.history.Session.Protocol;
 import latchkey.drill.load.plan.Part;
 import latchkey.drill.load.plan.Plan;
 import latchkey.drill.load.plan.Stage;
 import latchkey.drill.workload.Weights;
 import latchkey.drill.workload.Workload;
-import latchkey.lab.LabFile;
 
 /**
  * One thread's devices, and how the workload's sessions fall on them. Regions, protocols and

@@ -9,10 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import latchkey.config.LabFile;
 import latchkey.drill.history.Run;
 import latchkey.drill.workload.Weights;
 import latchkey.drill.workload.Workload;
-import latchkey.lab.LabFile;
 import latchkey.model.Settings;
 
 /**

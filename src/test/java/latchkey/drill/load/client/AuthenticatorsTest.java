@@ -3,8 +3,8 @@ package latchkey.drill.load.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import latchkey.config.LabFile;
 import latchkey.drill.load.client.Authenticators.Code;
-import latchkey.lab.LabFile;
 import org.junit.jupiter.api.Test;
 
 class AuthenticatorsTest {

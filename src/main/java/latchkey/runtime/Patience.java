@@ -1,4 +1,4 @@
-package latchkey.lab;
+package latchkey.runtime;
 
 import java.time.Duration;
 import java.util.Optional;

@@ -1,4 +1,4 @@
-package latchkey.lab;
+package latchkey.config;
 
 import java.nio.file.Path;
 import java.util.List;

@@ -1,4 +1,4 @@
-package latchkey.lab;
+package latchkey.config;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
@@ -11,7 +11,7 @@ import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The lab's own files, which other processes may read at any moment. */
-final class JsonFiles {
+public final class JsonFiles {
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -20,7 +20,7 @@ final class JsonFiles {
 
   private JsonFiles() {}
 
-  static <T> T read(Path file, Class<T> type) {
+  public static <T> T read(Path file, Class<T> type) {
     try (var in = Files.newInputStream(file)) {
       return MAPPER.readValue(in, type);
     } catch (IOException e) {
@@ -29,7 +29,7 @@ final class JsonFiles {
   }
 
   /** Replaces the file in one step. Only its owner can read it, as with any temporary file. */
-  static void write(Path file, Object value) {
+  public static void write(Path file, Object value) {
     try {
       Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), "draft", ".json");
       MAPPER.writeValue(draft, value);

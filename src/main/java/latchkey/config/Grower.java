@@ -1,4 +1,4 @@
-package latchkey.lab;
+package latchkey.config;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -13,10 +13,6 @@ import java.util.concurrent.CompletionException;
 import latchkey.api.GrowthReply;
 import latchkey.api.GrowthRequest;
 import latchkey.client.Client;
-import latchkey.config.ClusterFolder;
-import latchkey.config.Endpoint;
-import latchkey.config.Init;
-import latchkey.config.Topology;
 
 /** Brings a running cluster to the shards of a topology. The lab and {@code grow} both use it. */
 public final class Grower {
