@@ -7,17 +7,21 @@
   </formats>
   <files>
     <file>
-      <source>latchkey</source>
+      <source>${root}/latchkey</source>
       <fileMode>0755</fileMode>
     </file>
     <file>
-      <source>${project.build.directory}/latchkey.jar</source>
+      <source>${root}/target/latchkey.jar</source>
+      <fileMode>0644</fileMode>
+    </file>
+    <file>
+      <source>${root}/target/latchkey-server.jar</source>
       <fileMode>0644</fileMode>
     </file>
   </files>
   <fileSets>
     <fileSet>
-      <directory>${project.basedir}</directory>
+      <directory>${root}</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>README.md</include>
@@ -31,11 +35,11 @@
       </excludes>
     </fileSet>
     <fileSet>
-      <directory>src/main/resources/jvm</directory>
+      <directory>${root}/src/main/resources/jvm</directory>
       <outputDirectory>jvm</outputDirectory>
     </fileSet>
     <fileSet>
-      <directory>${project.build.directory}/lib</directory>
+      <directory>${root}/target/lib</directory>
       <outputDirectory>lib</outputDirectory>
       <includes>
         <include>bc*-${bouncycastle.version}.jar</include>

@@ -22,6 +22,7 @@ MAVEN = [os.environ.get("MVN", "mvn"), "--batch-mode", "--no-transfer-progress"]
 # The names that Failsafe takes, and Surefire leaves, by default.
 CLUSTER_TESTS = ("IT*.java", "*IT.java", "*ITCase.java")
 TOTALS = re.compile(r"Tests run: (\d+), Failures: (\d+), Errors: (\d+), Skipped: (\d+)$", re.M)
+CRASHED_FORK = "SurefireBooterForkException"
 KNOWN_ISSUES = ROOT / "faults" / "known-issues.txt"
 FAILED_CHECK = re.compile(r"^FAULT ", re.M)
 ONE_CLASS = re.compile(r"^.*Tests run: .* -- in .*$", re.M)
@@ -86,11 +87,14 @@ class Job:
         return [*MAVEN, *self.goals, *options]
 
     def totals(self, exit_code: int, output: str) -> list[int]:
-        """Tests run, failures, errors and tests skipped, from Maven's last summary."""
-        return [int(count) for count in [(0, 0, 0, 0), *TOTALS.findall(output)][-1]]
+        """Tests run, failures, errors and tests skipped, summed over the modules."""
+        return [sum(map(int, column)) for column in zip("0000", *TOTALS.findall(output))]
 
     def passed(self, exit_code: int, output: str) -> bool:
-        return exit_code == 0 and (self.totals(exit_code, output)[0] > 0 or not self.has_tests)
+        """Maven exits 0 after a failed unit test, so that it goes on to the later modules."""
+        tests, failures, errors, _ = self.totals(exit_code, output)
+        failed = exit_code or failures or errors or CRASHED_FORK in output
+        return not failed and (tests > 0 or not self.has_tests)
 
 
 @dataclass(frozen=True)
@@ -133,16 +137,25 @@ BUILD = Job("build", ["verify", "-Dtest=TerminalTest", "-DskipITs"], has_tests=F
 
 
 def all_jobs() -> dict[str, Job]:
-    sources = ROOT / "src" / "test" / "java"
-    classes = sorted({path.stem for pattern in CLUSTER_TESTS for path in sources.rglob(pattern)})
-    failsafe = ["failsafe:integration-test", "failsafe:verify"]
+    # Maven finds a module's classes only after its compile phases, which this profile leaves empty.
+    built = ["-Pbuilt", "test-compile"]
+    failsafe = [*built, "failsafe:integration-test", "failsafe:verify"]
+    classes = cluster_tests()
     jobs = [
         Job("lint", ["-Plint", "spotless:check", "test-compile"], has_tests=False),
-        Job("unit", ["surefire:test"]),
+        Job("unit", [*built, "surefire:test", "-Dmaven.test.failure.ignore"]),
         *(Job(name, [*failsafe, f"-Dit.test={name}", f"-Dlane={name}"]) for name in classes),
         *known_issues(),
     ]
     return {job.name: job for job in jobs}
+
+
+def cluster_tests() -> list[str]:
+    paths = [path for name in CLUSTER_TESTS for path in ROOT.glob(f"*/src/test/java/**/{name}")]
+    for path in paths:
+        if not path.is_relative_to(ROOT / "tests"):
+            sys.exit(f"{path} would never run. Move it to the module tests.")
+    return sorted({path.stem for path in paths})
 
 
 def known_issues() -> list[Job]:

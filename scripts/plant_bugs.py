@@ -15,7 +15,6 @@ import tempfile
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-SOURCES = ROOT / "src/main/java/latchkey"
 JDK = Path(os.environ["JAVA_HOME"], "bin") if "JAVA_HOME" in os.environ else Path()
 
 # Each bug is a list of (file, code, replacement). White space in the code matches any.
@@ -294,14 +293,15 @@ def build() -> str:
     subprocess.run([ROOT / "scripts/simulate.sh", "0", "0"], check=True, stdout=subprocess.DEVNULL)
     target = ROOT / "target"
     libraries = (target / "test-classpath").read_text()
-    return f"{target}/test-classes:{target}/classes:{libraries}"
+    return f"{ROOT}/tests/target/test-classes:{libraries}"
 
 
 def planted(bug: str) -> dict[str, str]:
     """Returns the text of each file that the bug changes. Exits if the bug no longer fits."""
     sources: dict[str, str] = {}
     for file, code, replacement in BUGS[bug]:
-        source = sources.get(file) or (SOURCES / (file + ".java")).read_text()
+        (path,) = ROOT.glob(f"*/src/main/java/latchkey/{file}.java")
+        source = sources.get(file) or path.read_text()
         pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", code)))
         sources[file], count = re.subn(pattern, lambda _: replacement, source)
         if count != 1:

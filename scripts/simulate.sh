@@ -3,8 +3,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-mvn --quiet --batch-mode test-compile dependency:build-classpath \
-  -Dmdep.outputFile=target/test-classpath >&2
+mvn --quiet --batch-mode process-test-classes >&2
 exec "${JAVA_HOME:+$JAVA_HOME/bin/}java" -XX:+UseParallelGC -Xmx4g -Xmn1g -enableassertions \
-  -cp "target/test-classes:target/classes:$(<target/test-classpath)" \
+  -cp "tests/target/test-classes:$(<target/test-classpath)" \
   latchkey.simulation.random.Seeds "$@"

@@ -1,0 +1,36 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>latchkey</groupId>
+    <artifactId>latchkey</artifactId>
+    <version>0.5.0</version>
+  </parent>
+
+  <artifactId>latchkey-model</artifactId>
+  <description>Principals, devices, policy, tokens and marks, and the feed that carries them</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>latchkey</groupId>
+      <artifactId>latchkey-base</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.google.re2j</groupId>
+      <artifactId>re2j</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>latchkey</groupId>
+      <artifactId>latchkey-base</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,77 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>latchkey</groupId>
+    <artifactId>latchkey</artifactId>
+    <version>0.5.0</version>
+  </parent>
+
+  <artifactId>latchkey-server</artifactId>
+  <description>Sign-in, mint, redeem and authorize, with the device ports and the API</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>latchkey</groupId>
+      <artifactId>latchkey-audit</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>latchkey</groupId>
+      <artifactId>latchkey-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>latchkey</groupId>
+      <artifactId>latchkey-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-yaml</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>latchkey</groupId>
+      <artifactId>latchkey-base</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>latchkey</groupId>
+      <artifactId>latchkey-model</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>latchkey</groupId>
+      <artifactId>latchkey-protocol</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>latchkey</groupId>
+      <artifactId>latchkey-client</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>latchkey</groupId>
+      <artifactId>latchkey-cluster</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>latchkey</groupId>
+      <artifactId>latchkey-audit</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
