@@ -33,6 +33,19 @@ public final class Gate {
     return waiter.result;
   }
 
+  /**
+   * The same from any thread, for a condition that any may test. One that holds already costs no
+   * trip to the loop.
+   */
+  public CompletableFuture<Boolean> awaitFromAnyThread(BooleanSupplier condition, long timeoutMs) {
+    boolean holds = condition.getAsBoolean();
+    if (holds || timeoutMs <= 0) {
+      return completedFuture(holds);
+    }
+    long deadlineMs = loop.monotonicMs() + timeoutMs;
+    return loop.call(() -> await(condition, deadlineMs - loop.monotonicMs()));
+  }
+
   /** Call it whenever a condition may have come true. */
   public void recheck() {
     if (waiting.isEmpty()) {

@@ -1,5 +1,6 @@
 package latchkey.consensus;
 
+import java.util.Comparator;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.LinkedHashSet;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * over is taken to be lost, and is sent once more.
  */
 public final class GroupClient<Q> {
+  /** A {@link Call}, which has no bytes if the level cannot express it. */
+  private record Encoded(byte @Nullable [] bytes, int level) {}
+
   /** Longer than the witness holds a poll, so that idle servers do not search. */
   private static final long SILENCE_MS = 350;
 
@@ -87,13 +91,30 @@ public final class GroupClient<Q> {
   /** Asks the leader; {@code request} is called for each attempt. Fails with {@link Refused}. */
   public <T> CompletableFuture<T> call(
       Supplier<Q> request, Class<T> reply, Lane lane, long timeoutMs) {
+    return start(new Pending<>(request, reply, lane, loop.monotonicMs() + timeoutMs));
+  }
+
+  /**
+   * As {@link #call}, in two steps. Any thread may take the first, which encodes the first attempt.
+   * The loop, which all of a process's calls share, then only has to send it.
+   *
+   * @param rank a new leader gets the waiting calls of lower ranks first. Other calls have 0
+   */
+  public <T> Supplier<CompletableFuture<T>> prepare(
+      Supplier<Q> request, Class<T> reply, int rank, long deadlineMs) {
+    var call = new Pending<>(request, reply, Lane.LIVE, deadlineMs);
+    call.rank = rank;
+    call.prepared = encode(request.get());
+    return () -> start(call);
+  }
+
+  private <T> CompletableFuture<T> start(Pending<T> call) {
     if (pending.size() >= MAX_PENDING) {
       return failedFuture(new Refused(Refusal.OVERLOADED));
     }
     if (pending.isEmpty()) {
       leader.heard();
     }
-    var call = new Pending<>(request, reply, lane, loop.monotonicMs() + timeoutMs);
     pending.add(call);
     Route route = leader.route();
     if (route == null) {
@@ -111,7 +132,7 @@ public final class GroupClient<Q> {
    */
   public <T> CompletableFuture<T> ask(
       String member, Q request, Class<T> reply, Lane lane, long timeoutMs) {
-    return ask(new Route(member, false), request, reply, lane, timeoutMs);
+    return send(new Route(member, false), encode(request), reply, lane, timeoutMs);
   }
 
   public CompletableFuture<MemberStatus> describe(String member) {
@@ -123,42 +144,47 @@ public final class GroupClient<Q> {
     for (Lane lane : List.of(Lane.LIVE, Lane.BULK)) {
       send(
           new Route(member, false),
-          new Call.Describe(),
-          committed.get(),
+          question(),
           MemberStatus.class,
           lane,
           DESCRIBE_TIMEOUT_MS);
     }
   }
 
-  private <T> CompletableFuture<T> ask(
-      Route route, Q request, Class<T> reply, Lane lane, long timeoutMs) {
+  private Encoded encode(Q request) {
     int level = committed.get();
     try {
-      return send(
-          route, new Call.Ask(requests.encode(request, level)), level, reply, lane, timeoutMs);
+      return new Encoded(Call.CODEC.encode(new Call.Ask(requests.encode(request, level)), level), level);
     } catch (AboveLevelException _) {
-      return failedFuture(
-          new Refused(
-              Refusal.CONFLICT,
-              "This needs a feature level that is not committed yet. Run: latchkey upgrade"));
+      return new Encoded(null, level);
     }
+  }
+
+  private Encoded question() {
+    int level = committed.get();
+    return new Encoded(Call.CODEC.encode(new Call.Describe(), level), level);
   }
 
   /**
    * A relay goes by what the follower supports, since a server that has no mirror yet needs it too.
    */
   private CompletableFuture<MemberStatus> describe(Route route) {
-    int level = committed.get();
     return route.relayed() && link.levelOf(route.member()) < RELAY_LEVEL
         ? failedFuture(new NotLeaderException())
         : send(
-            route, new Call.Describe(), level, MemberStatus.class, Lane.LIVE, DESCRIBE_TIMEOUT_MS);
+            route, question(), MemberStatus.class, Lane.LIVE, DESCRIBE_TIMEOUT_MS);
   }
 
   private <T> CompletableFuture<T> send(
-      Route route, Call call, int level, Class<T> reply, Lane lane, long timeoutMs) {
-    byte[] bytes = Call.CODEC.encode(call, level);
+      Route route, Encoded call, Class<T> reply, Lane lane, long timeoutMs) {
+    byte[] bytes = call.bytes();
+    int level = call.level();
+    if (bytes == null) {
+      return failedFuture(
+          new Refused(
+              Refusal.CONFLICT,
+              "This needs a feature level that is not committed yet. Run: latchkey upgrade"));
+    }
     if (route.relayed()) {
       bytes =
           Call.CODEC.encode(new Call.Relay(bytes, lane, timeoutMs), Math.max(level, RELAY_LEVEL));
@@ -245,6 +271,7 @@ public final class GroupClient<Q> {
         anyParked = false;
         pending.stream()
             .filter(call -> !route.equals(call.sentTo))
+            .sorted(Comparator.comparingInt(call -> call.rank))
             .toList()
             .forEach(call -> call.sendTo(route));
       }
@@ -261,7 +288,11 @@ public final class GroupClient<Q> {
     /** Null while it waits for a leader. */
     @Nullable Route sentTo;
 
+    /** The first attempt, if it was encoded beforehand and has yet to be sent. */
+    @Nullable Encoded prepared;
+
     long sentAtMs;
+    int rank;
     int attempts;
     boolean wasResent;
 
@@ -298,7 +329,9 @@ public final class GroupClient<Q> {
       sentTo = route;
       watchBy(unheardAtMs());
       int attempt = ++attempts;
-      ask(route, request.get(), reply, lane, deadlineMs - sentAtMs)
+      Encoded encoded = prepared == null ? encode(request.get()) : prepared;
+      prepared = null;
+      send(route, encoded, reply, lane, deadlineMs - sentAtMs)
           .whenComplete(
               (answer, failure) -> {
                 // Only the last attempt may answer: the caller may have made each one differently.

@@ -180,7 +180,7 @@ final class Core {
    * promise rests on this, and in a cut it does not wait.
    */
   CompletableFuture<Boolean> reach(long index) {
-    return progress.await(
+    return progress.awaitFromAnyThread(
         () -> mirror.index() >= index,
         lease.standing() == Standing.CURRENT ? OWN_WRITE_WAIT_MS : 0);
   }

@@ -61,17 +61,17 @@ final class Lease {
         : Standing.of(now < held.endMs(), now - held.confirmedAtMs() >= ceilingMs, held.cut());
   }
 
-  /** The standing, as soon as it is known or when the time is up. Call it on the loop. */
+  /** The standing, as soon as it is known or when the time is up. */
   CompletableFuture<Standing> await(long timeoutMs) {
     return renewals
-        .await(() -> standing() != Standing.UNSURE, timeoutMs)
+        .awaitFromAnyThread(() -> standing() != Standing.UNSURE, timeoutMs)
         .thenApply(_ -> standing());
   }
 
   /**
    * Asks a shard under this server's standing, once that is known or at the deadline. A shard whose
    * region has caught up decides nothing for a stale server, which is about to hear the same news.
-   * So it is asked again until the deadline. Call it on the loop.
+   * So it is asked again until the deadline.
    */
   <T> CompletableFuture<T> askUnder(long deadlineMs, Function<Standing, CompletableFuture<T>> ask) {
     return await(deadlineMs - loop.monotonicMs())
@@ -84,12 +84,12 @@ final class Lease {
                                     && Refused.reasonOf(failure) == Refusal.NO_LEASE
                                     && loop.monotonicMs() + ASK_AGAIN_MS < deadlineMs
                                 ? renewals
-                                    .await(() -> standing() != Standing.STALE, ASK_AGAIN_MS)
+                                    .awaitFromAnyThread(() -> standing() != Standing.STALE, ASK_AGAIN_MS)
                                     .thenCompose(_ -> askUnder(deadlineMs, ask))
                                 : failedFuture(failure)));
   }
 
-  /** Fails with {@link Refused} unless this server may serve by then. Call it on the loop. */
+  /** Fails with {@link Refused} unless this server may serve by then. */
   CompletableFuture<Standing> require(long timeoutMs) {
     return await(timeoutMs)
         .thenCompose(

@@ -109,9 +109,6 @@ public final class Logins {
             asker,
             startMs + Core.DEVICE_PATIENCE_MS - core.loop.monotonicMs(),
             named ->
-                core.turns.call(
-                    Turns.Rank.REDEMPTION,
-                    () ->
                         redeem(
                             shard,
                             hash,
@@ -119,7 +116,7 @@ public final class Logins {
                             named.line(),
                             () -> senderOf(named, protocolId, attributes),
                             record,
-                            startMs)))
+                            startMs))
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
@@ -220,14 +217,16 @@ public final class Logins {
                       Optional.of(sender.get()),
                       record,
                       Optional.ofNullable(core.localLocks().against(line)));
-              long leftMs = startMs + Core.DEVICE_PATIENCE_MS - core.loop.monotonicMs();
-              return shard.decide(core.mirror.index(), () -> redeem, Redemption.class, leftMs);
-            })
-        .thenApply(
-            redemption -> {
-              redemption.line().ifPresent(summary -> cache.put(line, summary, startMs));
-              return redemption;
+              long deadlineMs = startMs + Core.DEVICE_PATIENCE_MS;
+              var decision = shard.prepare(core.mirror.index(), () -> redeem, Redemption.class, Turns.Rank.REDEMPTION.ordinal(), deadlineMs);
+              return core.turns.call(Turns.Rank.REDEMPTION, () -> decision.get().thenApply(it -> cached(line, it, startMs)));
             });
+  }
+
+  /** On the loop, so that no older yes follows a newer no into the cache. */
+  private Redemption cached(Line line, Redemption redemption, long askedAtMs) {
+    redemption.line().ifPresent(summary -> cache.put(line, summary, askedAtMs));
+    return redemption;
   }
 
   private static String textOf(Prefix address) {

@@ -124,7 +124,7 @@ public final class Mints {
                   return failedFuture(shed);
                 }
                 latestMs = core.loop.monotonicMs() + Core.HOLD_MS + TIMEOUT_MS;
-                return core.turns.call(Turns.Rank.MINT, this::underALease);
+                return underALease();
               });
     }
 
@@ -156,16 +156,17 @@ public final class Mints {
             "This sign-in is from after a restore that this region has yet to hear of. Try again, or sign in here with a job's key.");
       }
       Layout.Shard home = core.around.layout().homeOf(device);
-      long leftMs = Math.min(TIMEOUT_MS, latestMs - core.loop.monotonicMs());
+      long deadlineMs = Math.min(core.loop.monotonicMs() + TIMEOUT_MS, latestMs);
       String id = id();
       String[] record = Core.withOutcome("ok", fields, List.of("token", id));
       Depositor depositor = core.depositorOf(home);
-      return core.shard(home)
-          .decide(
+      var decision = core.shard(home)
+          .prepare(
               view.index(),
               () -> attemptAt(home, depositor.recordOf("mint", record)),
               Issued.class,
-              leftMs)
+Turns.Rank.MINT.ordinal(), deadlineMs);
+      return core.turns.call(Turns.Rank.MINT, decision)
           .thenApply(
               issued -> {
                 var name = new LoginName(signIn.principal(), issued.number());
