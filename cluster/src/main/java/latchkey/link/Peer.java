@@ -1,5 +1,6 @@
 package latchkey.link;
 
+import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
@@ -33,10 +34,14 @@ final class Peer {
   private static final long MAX_WAITING_BYTES = 64 << 20;
   private static final long SILENCE_MS = 1000;
   private static final long REDIAL_GAP_MS = 50;
+
+  /** Each search for overdue calls reads them all, so with many the searches are spaced out. */
+  private static final int CALLS_PER_MS_OF_DELAY = 1000;
+
   private static final long NOT_SILENT = Long.MAX_VALUE;
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
 
-  private record Call(byte[] request, CompletableFuture<byte[]> reply, Future<?> timeout) {}
+  private record Call(byte[] request, CompletableFuture<byte[]> reply, long deadlineMs) {}
 
   private final String name;
   private final NettyLoop loop;
@@ -46,6 +51,12 @@ final class Peer {
   private final Map<Long, Call> sent = new HashMap<>();
   private long waitingBytes;
   private long nextId;
+
+  /** One timer serves all calls, since nearly every call is answered long before it is due. */
+  private @Nullable Future<?> timer;
+
+  private long timerAtMs = Long.MAX_VALUE;
+
   private @Nullable FrameWriter connection;
   private @Nullable Dial dial;
   private long silentSinceMs = NOT_SILENT;
@@ -78,7 +89,6 @@ final class Peer {
   }
 
   private void enqueue(byte[] request, CompletableFuture<byte[]> reply, long deadlineMs) {
-    long leftMs = deadlineMs - loop.monotonicMs();
     if (closed) {
       fail(reply, "the link is closed");
     } else if (request.length > Frame.MAX_BODY_BYTES) {
@@ -86,12 +96,11 @@ final class Peer {
     } else if (waiting.size() + sent.size() >= MAX_CALLS
         || waitingBytes + request.length > MAX_WAITING_BYTES) {
       fail(reply, "too many calls are outstanding");
-    } else if (leftMs < 0) {
+    } else if (deadlineMs < loop.monotonicMs()) {
       fail(reply, "timed out before it was sent");
     } else {
-      long id = nextId++;
-      var timeout = carrier.schedule(() -> timeOut(id), leftMs, MILLISECONDS);
-      waiting.put(id, new Call(request, reply, timeout));
+      waiting.put(nextId++, new Call(request, reply, deadlineMs));
+      timeOutBy(deadlineMs);
       waitingBytes += request.length;
       if (connection != null) {
         // One whose buffer is full takes no call, and may be dead all the same.
@@ -120,16 +129,48 @@ final class Peer {
     }
   }
 
-  private void timeOut(long id) {
-    Call unsent = waiting.remove(id);
-    if (unsent != null) {
+  private void timeOutBy(long atMs) {
+    if (atMs < timerAtMs) {
+      stopTimer();
+      timerAtMs = atMs;
+      timer = carrier.schedule(this::timeOut, atMs - loop.monotonicMs(), MILLISECONDS);
+    }
+  }
+
+  private void restIfIdle() {
+    if (sent.isEmpty() && waiting.isEmpty()) {
+      stopTimer();
+    }
+  }
+
+  private void stopTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+    timer = null;
+    timerAtMs = Long.MAX_VALUE;
+  }
+
+  private static List<Call> removeDue(Map<Long, Call> calls, long nowMs) {
+    List<Call> due = calls.values().stream().filter(it -> it.deadlineMs() <= nowMs).toList();
+    calls.values().removeIf(it -> it.deadlineMs() <= nowMs);
+    return due;
+  }
+
+  private void timeOut() {
+    timer = null;
+    timerAtMs = Long.MAX_VALUE;
+    long nowMs = loop.monotonicMs();
+    for (Call unsent : removeDue(waiting, nowMs)) {
       waitingBytes -= unsent.request().length;
       fail(unsent.reply(), "timed out before it was sent");
     }
-    Call unanswered = sent.remove(id);
-    if (unanswered != null) {
-      fail(unanswered.reply(), "timed out");
-    }
+    removeDue(sent, nowMs).forEach(unanswered -> fail(unanswered.reply(), "timed out"));
+    long soonestMs = nowMs + (waiting.size() + sent.size()) / CALLS_PER_MS_OF_DELAY;
+    Stream.concat(waiting.values().stream(), sent.values().stream())
+        .mapToLong(Call::deadlineMs)
+        .min()
+        .ifPresent(dueMs -> timeOutBy(Math.max(dueMs, soonestMs)));
     if (dial == null && silentSinceMs <= loop.monotonicMs() - SILENCE_MS) {
       startDialling();
     }
@@ -225,10 +266,8 @@ final class Peer {
   private void failAll(Map<Long, Call> calls, String why) {
     var failed = List.copyOf(calls.values());
     calls.clear();
-    for (Call call : failed) {
-      call.timeout().cancel(false);
-      fail(call.reply(), why);
-    }
+    restIfIdle();
+    failed.forEach(call -> fail(call.reply(), why));
   }
 
   private void fail(CompletableFuture<byte[]> reply, String why) {
@@ -264,7 +303,7 @@ final class Peer {
       if (call == null) {
         return;
       }
-      call.timeout().cancel(false);
+      restIfIdle();
       if (frame.type() == Frame.Type.REPLY) {
         loop.enter(() -> call.reply().complete(frame.body()));
       } else {
