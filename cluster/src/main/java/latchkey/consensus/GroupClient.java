@@ -1,8 +1,8 @@
 package latchkey.consensus;
 
-import java.util.Comparator;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -142,19 +142,15 @@ public final class GroupClient<Q> {
   /** Has the connections to a member ready, so that no later call waits for a handshake. */
   public void greet(String member) {
     for (Lane lane : List.of(Lane.LIVE, Lane.BULK)) {
-      send(
-          new Route(member, false),
-          question(),
-          MemberStatus.class,
-          lane,
-          DESCRIBE_TIMEOUT_MS);
+      send(new Route(member, false), question(), MemberStatus.class, lane, DESCRIBE_TIMEOUT_MS);
     }
   }
 
   private Encoded encode(Q request) {
     int level = committed.get();
     try {
-      return new Encoded(Call.CODEC.encode(new Call.Ask(requests.encode(request, level)), level), level);
+      return new Encoded(
+          Call.CODEC.encode(new Call.Ask(requests.encode(request, level)), level), level);
     } catch (AboveLevelException _) {
       return new Encoded(null, level);
     }
@@ -171,8 +167,7 @@ public final class GroupClient<Q> {
   private CompletableFuture<MemberStatus> describe(Route route) {
     return route.relayed() && link.levelOf(route.member()) < RELAY_LEVEL
         ? failedFuture(new NotLeaderException())
-        : send(
-            route, question(), MemberStatus.class, Lane.LIVE, DESCRIBE_TIMEOUT_MS);
+        : send(route, question(), MemberStatus.class, Lane.LIVE, DESCRIBE_TIMEOUT_MS);
   }
 
   private <T> CompletableFuture<T> send(

@@ -66,8 +66,13 @@ public final class StoreClient {
 
   /** The same, as {@link GroupClient#prepare} does it. Any thread may call this one. */
   public <T> Supplier<CompletableFuture<T>> prepare(
-      long markIndex, Supplier<StoreCommand.FromServer> command, Class<T> reply, int rank, long deadlineMs) {
-    return group.prepare(() -> new StoreRequest.Decide(markIndex, command.get()), reply, rank, deadlineMs);
+      long markIndex,
+      Supplier<StoreCommand.FromServer> command,
+      Class<T> reply,
+      int rank,
+      long deadlineMs) {
+    return group.prepare(
+        () -> new StoreRequest.Decide(markIndex, command.get()), reply, rank, deadlineMs);
   }
 
   public CompletableFuture<Unsettled> settle(StoreCommand.Settle settle, long timeoutMs) {

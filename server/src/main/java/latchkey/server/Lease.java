@@ -84,7 +84,8 @@ final class Lease {
                                     && Refused.reasonOf(failure) == Refusal.NO_LEASE
                                     && loop.monotonicMs() + ASK_AGAIN_MS < deadlineMs
                                 ? renewals
-                                    .awaitFromAnyThread(() -> standing() != Standing.STALE, ASK_AGAIN_MS)
+                                    .awaitFromAnyThread(
+                                        () -> standing() != Standing.STALE, ASK_AGAIN_MS)
                                     .thenCompose(_ -> askUnder(deadlineMs, ask))
                                 : failedFuture(failure)));
   }

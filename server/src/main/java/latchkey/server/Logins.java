@@ -109,14 +109,14 @@ public final class Logins {
             asker,
             startMs + Core.DEVICE_PATIENCE_MS - core.loop.monotonicMs(),
             named ->
-                        redeem(
-                            shard,
-                            hash,
-                            request,
-                            named.line(),
-                            () -> senderOf(named, protocolId, attributes),
-                            record,
-                            startMs))
+                redeem(
+                    shard,
+                    hash,
+                    request,
+                    named.line(),
+                    () -> senderOf(named, protocolId, attributes),
+                    record,
+                    startMs))
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
@@ -203,24 +203,31 @@ public final class Logins {
       long startMs) {
     long lifetimeMs = core.settings.loginLifetime().toMillis();
     // Even with no lease the shard is asked, since a receipt may hold the answer.
-    return core.lease
-        .askUnder(
-            startMs + Core.HOLD_MS,
-            standing -> {
-              var redeem =
-                  new StoreCommand.Redeem(
-                      hash,
-                      request,
-                      line,
-                      standing,
-                      lifetimeMs,
-                      Optional.of(sender.get()),
-                      record,
-                      Optional.ofNullable(core.localLocks().against(line)));
-              long deadlineMs = startMs + Core.DEVICE_PATIENCE_MS;
-              var decision = shard.prepare(core.mirror.index(), () -> redeem, Redemption.class, Turns.Rank.REDEMPTION.ordinal(), deadlineMs);
-              return core.turns.call(Turns.Rank.REDEMPTION, () -> decision.get().thenApply(it -> cached(line, it, startMs)));
-            });
+    return core.lease.askUnder(
+        startMs + Core.HOLD_MS,
+        standing -> {
+          var redeem =
+              new StoreCommand.Redeem(
+                  hash,
+                  request,
+                  line,
+                  standing,
+                  lifetimeMs,
+                  Optional.of(sender.get()),
+                  record,
+                  Optional.ofNullable(core.localLocks().against(line)));
+          long deadlineMs = startMs + Core.DEVICE_PATIENCE_MS;
+          var decision =
+              shard.prepare(
+                  core.mirror.index(),
+                  () -> redeem,
+                  Redemption.class,
+                  Turns.Rank.REDEMPTION.ordinal(),
+                  deadlineMs);
+          return core.turns.call(
+              Turns.Rank.REDEMPTION,
+              () -> decision.get().thenApply(it -> cached(line, it, startMs)));
+        });
   }
 
   /** On the loop, so that no older yes follows a newer no into the cache. */

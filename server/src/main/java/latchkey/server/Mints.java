@@ -160,13 +160,16 @@ public final class Mints {
       String id = id();
       String[] record = Core.withOutcome("ok", fields, List.of("token", id));
       Depositor depositor = core.depositorOf(home);
-      var decision = core.shard(home)
-          .prepare(
-              view.index(),
-              () -> attemptAt(home, depositor.recordOf("mint", record)),
-              Issued.class,
-Turns.Rank.MINT.ordinal(), deadlineMs);
-      return core.turns.call(Turns.Rank.MINT, decision)
+      var decision =
+          core.shard(home)
+              .prepare(
+                  view.index(),
+                  () -> attemptAt(home, depositor.recordOf("mint", record)),
+                  Issued.class,
+                  Turns.Rank.MINT.ordinal(),
+                  deadlineMs);
+      return core.turns
+          .call(Turns.Rank.MINT, decision)
           .thenApply(
               issued -> {
                 var name = new LoginName(signIn.principal(), issued.number());
