@@ -18,6 +18,11 @@ public interface Audit {
     return record(event, fields);
   }
 
+  /** Either of those, for a record that a shard holds. It waits to share another's sync. */
+  default CompletableFuture<Void> recordDeposited(boolean vital, String event, String... fields) {
+    return vital ? recordVital(event, fields) : record(event, fields);
+  }
+
   /** The same for a vital record of something that happened at this earlier Unix time. */
   default CompletableFuture<Void> recordLate(long wallMs, String event, String... fields) {
     return recordVital(event, fields);

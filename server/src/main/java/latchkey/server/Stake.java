@@ -19,8 +19,16 @@ enum Stake {
 
   /** Completes once the caller may be told of the success. */
   CompletableFuture<?> record(Core core, String event, String... fields) {
+    return record(core, false, event, fields);
+  }
+
+  /** A record that a shard holds as a deposit starts no sync of its own. */
+  CompletableFuture<?> record(Core core, boolean deposited, String event, String... fields) {
+    boolean vital = this != GRANT;
     var kept =
-        this == GRANT ? core.audit.record(event, fields) : core.audit.recordVital(event, fields);
+        deposited
+            ? core.audit.recordDeposited(vital, event, fields)
+            : vital ? core.audit.recordVital(event, fields) : core.audit.record(event, fields);
     if (!core.keepsCopies()) {
       return completedFuture(null);
     }

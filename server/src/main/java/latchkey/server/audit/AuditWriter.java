@@ -82,14 +82,21 @@ public final class AuditWriter implements Audit, Closeable {
 
   @Override
   public CompletableFuture<Void> record(String event, String... fields) {
-    return takesOrdinary()
-        ? submit(entry(event, fields, false))
-        : failedFuture(new IOException("the disks of the audit log are full"));
+    return takesOrdinary() ? submit(entry(event, fields, false)) : noRoom();
   }
 
   @Override
   public CompletableFuture<Void> recordVital(String event, String... fields) {
     return submit(entry(event, fields, true));
+  }
+
+  @Override
+  public CompletableFuture<Void> recordDeposited(boolean vital, String event, String... fields) {
+    if (!vital && !takesOrdinary()) {
+      return noRoom();
+    }
+    Entry entry = entry(event, fields, vital);
+    return commit.submit(entry, entry.bytes(), Haste.DEPOSITED);
   }
 
   @Override
@@ -155,20 +162,29 @@ public final class AuditWriter implements Audit, Closeable {
     return !full;
   }
 
+  private static CompletableFuture<Void> noRoom() {
+    return failedFuture(new IOException("the disks of the audit log are full"));
+  }
+
   private Entry entry(String event, String[] fields, boolean vital) {
     return drafts.entry(clock.getAsLong(), event, fields, vital);
   }
 
   private CompletableFuture<Void> submit(Entry entry) {
-    return commit.submit(entry, entry.bytes(), entry.vital());
+    return commit.submit(entry, entry.bytes(), entry.vital() ? Haste.URGENT : Haste.AWAITED);
   }
 
   /** Syslog comes first, so that it has the records that failing disks lose. */
   private CompletableFuture<?> write(List<Entry> entries) {
     JsonLines.Block block = lines.format(entries);
-    for (int i = 0; syslog != null && i < entries.size(); i++) {
-      syslog.send(drafts.time(entries.get(i).wallMs()), entries.get(i).event(), block.line(i));
+    boolean vital = false;
+    for (int i = 0; i < entries.size(); i++) {
+      Entry entry = entries.get(i);
+      vital |= entry.vital();
+      if (syslog != null) {
+        syslog.send(drafts.time(entry.wallMs()), entry.event(), block.line(i));
+      }
     }
-    return destination.keep(block.batch(), entries.stream().anyMatch(Entry::vital));
+    return destination.keep(block.batch(), vital);
   }
 }

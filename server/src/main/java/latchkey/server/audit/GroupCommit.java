@@ -28,12 +28,9 @@ final class GroupCommit<T> implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(GroupCommit.class);
 
-  /** A group goes after this long, though nobody waits for it. */
-  static final long LONGEST_OPEN_MS = 20;
-
   /**
-   * It waits this long for the one before it. Groups must grow when a member is slow: hundreds of
-   * servers that each sent one every 20 ms would keep it so.
+   * A group waits this long for the one before it. Groups must grow when a member is slow: hundreds
+   * of servers that each sent one every 20 ms would keep it so.
    */
   static final long LONGEST_BEHIND_MS = 250;
 
@@ -43,6 +40,11 @@ final class GroupCommit<T> implements AutoCloseable {
   /** A group of this many is worth its sync, and is not {@linkplain Spacing spaced out}. */
   static final int AMPLE_ITEMS = 16;
 
+  /** A group of this many waits for no more company. */
+  static final int CROWD_ITEMS = 256;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
   private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(5);
 
   private static final class Group<T> {
@@ -50,6 +52,7 @@ final class GroupCommit<T> implements AutoCloseable {
     final List<CompletableFuture<Void>> waiters = new ArrayList<>();
     long bytes;
     boolean isUrgent;
+    long dueMs = NEVER;
     long startedMs;
   }
 
@@ -62,7 +65,7 @@ final class GroupCommit<T> implements AutoCloseable {
   private final Spacing spacing = new Spacing();
   private long spacedUntilMs = Long.MIN_VALUE / 2;
   private boolean startIsDue;
-  private boolean timerIsSet;
+  private long timerAtMs = NEVER;
   private boolean closed;
 
   /** Groups that have been closed, and that the loop has yet to come to. */
@@ -82,20 +85,20 @@ final class GroupCommit<T> implements AutoCloseable {
 
   /** Completes once the item is stored, and fails if it may not be. */
   CompletableFuture<Void> submit(T item, long bytes) {
-    return submit(item, bytes, true);
+    return submit(item, bytes, Haste.URGENT);
   }
 
-  /** The same. An item that is not urgent may wait for company while groups are slow. */
-  CompletableFuture<Void> submit(T item, long bytes, boolean urgent) {
+  /** The same for an item that may wait for company. */
+  CompletableFuture<Void> submit(T item, long bytes, Haste haste) {
     var waiter = new CompletableFuture<Void>();
-    return offer(item, bytes, waiter, urgent)
+    return offer(item, bytes, waiter, haste)
         ? waiter
         : CompletableFuture.failedFuture(new IOException("the audit log takes no more records"));
   }
 
   /** Queues an item that nobody waits for. False if it is refused. */
   boolean add(T item, long bytes) {
-    return offer(item, bytes, null, false);
+    return offer(item, bytes, null, Haste.NOTED);
   }
 
   /** How many items were refused, or may not have been stored. */
@@ -119,12 +122,9 @@ final class GroupCommit<T> implements AutoCloseable {
     }
   }
 
-  /** The loop is woken outside the lock, since that is a system call. */
-  private boolean offer(
-      T item, long bytes, @Nullable CompletableFuture<Void> waiter, boolean urgent) {
-    long openMs;
-    boolean starts;
-    boolean setsTimer;
+  private boolean offer(T item, long bytes, @Nullable CompletableFuture<Void> waiter, Haste haste) {
+    long nowMs = loop.monotonicMs();
+    long wakeAtMs;
     synchronized (this) {
       if (closed || unstoredBytes >= maxQueuedBytes) {
         lose(1, closed ? "it is closed" : "its disks are too slow");
@@ -132,7 +132,9 @@ final class GroupCommit<T> implements AutoCloseable {
       }
       open.items.add(item);
       open.bytes += bytes;
-      open.isUrgent |= urgent || open.items.size() >= AMPLE_ITEMS;
+      open.isUrgent |= haste == Haste.URGENT || open.items.size() >= AMPLE_ITEMS;
+      long patienceMs = open.items.size() >= CROWD_ITEMS ? 0 : haste.patienceMs;
+      open.dueMs = Math.min(open.dueMs, nowMs + patienceMs);
       unstoredBytes += bytes;
       if (waiter != null) {
         open.waiters.add(waiter);
@@ -140,27 +142,36 @@ final class GroupCommit<T> implements AutoCloseable {
       if (open.bytes >= FULL_BYTES) {
         closeGroup();
       }
-      starts = !startIsDue && (!ready.isEmpty() || isAwaited());
-      startIsDue |= starts;
-      setsTimer = !timerIsSet && !startIsDue;
-      timerIsSet |= setsTimer;
-      openMs = setsTimer ? Math.max(LONGEST_OPEN_MS, spaceLeftMs()) : 0;
+      wakeAtMs = plan(nowMs);
     }
-    if (starts) {
-      loop.execute(this::start);
-    } else if (setsTimer) {
-      loop.schedule(openMs, this::timeUp);
-    }
+    wake(wakeAtMs, nowMs);
     return true;
   }
 
   /** Two groups at once cost more CPU and save no time; see journal/audit-group-commit.md. */
-  private boolean isAwaited() {
-    return underWay == 0 && !open.waiters.isEmpty() && spaceLeftMs() <= 0;
+  private long openUntilMs() {
+    long dueMs = open.isUrgent ? open.dueMs : Math.max(open.dueMs, spacedUntilMs);
+    return underWay == 0 ? dueMs : Math.max(dueMs, startedMs + LONGEST_BEHIND_MS);
   }
 
-  private long spaceLeftMs() {
-    return open.isUrgent ? 0 : spacedUntilMs - loop.monotonicMs();
+  /** Gives the time for which the caller must {@link #wake} the loop, unless it comes anyway. */
+  private long plan(long nowMs) {
+    long dueMs = ready.isEmpty() ? openUntilMs() : nowMs;
+    if (startIsDue || (dueMs > nowMs && dueMs >= timerAtMs)) {
+      return NEVER;
+    }
+    startIsDue = dueMs <= nowMs;
+    timerAtMs = startIsDue ? timerAtMs : dueMs;
+    return dueMs;
+  }
+
+  /** Call it outside the lock, since it may make a system call. */
+  private void wake(long atMs, long nowMs) {
+    if (atMs <= nowMs) {
+      loop.execute(this::start);
+    } else if (atMs != NEVER) {
+      loop.schedule(atMs - nowMs, () -> timeUp(atMs));
+    }
   }
 
   private void closeGroup() {
@@ -170,40 +181,35 @@ final class GroupCommit<T> implements AutoCloseable {
     }
   }
 
-  private void timeUp() {
+  private void timeUp(long atMs) {
     synchronized (this) {
-      if (underWay > 0 && loop.monotonicMs() - startedMs < LONGEST_BEHIND_MS) {
-        loop.schedule(LONGEST_OPEN_MS, this::timeUp);
-        return;
-      }
-      if (!open.items.isEmpty() && spaceLeftMs() > 0) {
-        loop.schedule(spaceLeftMs(), this::timeUp);
-        return;
-      }
-      timerIsSet = false;
-      closeGroup();
+      timerAtMs = timerAtMs == atMs ? NEVER : timerAtMs;
     }
     start();
   }
 
-  /** Starts one group. Answers to earlier ones come between that and the next. */
+  /** Starts one group, if one is due. Answers to earlier ones come between that and the next. */
   private void start() {
     Group<T> group;
-    boolean more;
+    long nowMs;
+    long wakeAtMs;
     synchronized (this) {
-      if (ready.isEmpty() && (startIsDue || isAwaited())) {
+      nowMs = loop.monotonicMs();
+      if (ready.isEmpty() && openUntilMs() <= nowMs) {
         closeGroup();
       }
       group = ready.poll();
       if (group != null) {
         underWay++;
-        startedMs = group.startedMs = loop.monotonicMs();
+        startedMs = group.startedMs = nowMs;
       }
-      more = group != null && (!ready.isEmpty() || !open.items.isEmpty());
-      startIsDue = more;
+      startIsDue = false;
+      wakeAtMs = plan(nowMs);
     }
-    if (more) {
+    if (wakeAtMs <= nowMs) {
       loop.schedule(0, this::start);
+    } else {
+      wake(wakeAtMs, nowMs);
     }
     if (group != null) {
       completedFuture(group.items)
@@ -213,9 +219,8 @@ final class GroupCommit<T> implements AutoCloseable {
   }
 
   private void finish(Group<T> group, @Nullable Throwable failure) {
-    if (settle(group, failure)) {
-      loop.execute(this::start);
-    }
+    long nowMs = loop.monotonicMs();
+    wake(settle(group, failure, nowMs), nowMs);
     for (CompletableFuture<Void> waiter : group.waiters) {
       if (failure == null) {
         waiter.complete(null);
@@ -225,11 +230,11 @@ final class GroupCommit<T> implements AutoCloseable {
     }
   }
 
-  /** Says whether the next group is to start. */
-  private synchronized boolean settle(Group<T> group, @Nullable Throwable failure) {
+  /** Gives the {@link #plan} for the next group. */
+  private synchronized long settle(Group<T> group, @Nullable Throwable failure, long nowMs) {
     unstoredBytes -= group.bytes;
     underWay--;
-    spacedUntilMs = group.startedMs + spacing.after(loop.monotonicMs() - group.startedMs);
+    spacedUntilMs = group.startedMs + spacing.after(nowMs - group.startedMs);
     if (failure != null) {
       lose(group.items.size(), String.valueOf(failure.getMessage()));
     } else if (lost > lostAtLastSuccess) {
@@ -239,9 +244,7 @@ final class GroupCommit<T> implements AutoCloseable {
     if (closed) {
       notifyAll();
     }
-    boolean starts = !startIsDue && isAwaited();
-    startIsDue |= starts;
-    return starts;
+    return plan(nowMs);
   }
 
   private void lose(int items, String why) {

@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import latchkey.audit.Batch;
 import latchkey.audit.Extent;
 import latchkey.audit.Ranges;
@@ -63,6 +64,7 @@ final class JsonLines {
     out.reset();
     var ends = new int[entries.size()];
     long first = nextSeq;
+    var times = new LongSummaryStatistics();
     for (int i = 0; i < ends.length; i++) {
       byte[] draft = entries.get(i).json().get();
       out.write(draft, 0, draft.length - 1);
@@ -70,8 +72,8 @@ final class JsonLines {
       out.writeBytes(Long.toString(nextSeq++).getBytes(ISO_8859_1));
       out.writeBytes(AFTER_NUMBER);
       ends[i] = out.size();
+      times.accept(entries.get(i).wallMs());
     }
-    var times = entries.stream().mapToLong(Entry::wallMs).summaryStatistics();
     var extent = new Extent(Ranges.of(server, run, first, nextSeq), times.getMin(), times.getMax());
     return new Block(out.contents(), ends, extent);
   }

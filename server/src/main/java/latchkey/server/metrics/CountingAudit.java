@@ -79,6 +79,12 @@ public final class CountingAudit implements Audit {
     return log.recordVital(event, fields);
   }
 
+  @Override
+  public CompletableFuture<Void> recordDeposited(boolean vital, String event, String... fields) {
+    count(event, fields);
+    return log.recordDeposited(vital, event, fields);
+  }
+
   /** The server that answered the request has counted it. */
   @Override
   public CompletableFuture<Void> recordLate(long wallMs, String event, String... fields) {

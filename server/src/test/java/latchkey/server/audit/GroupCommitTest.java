@@ -48,14 +48,55 @@ class GroupCommitTest {
   void anItemThatNobodyWaitsForIsWrittenByItselfAndInOrder() {
     var commit = new GroupCommit<String>(loop, this::write, 4);
     commit.add("alone", 1);
-    scheduler.runFor(GroupCommit.LONGEST_OPEN_MS / 2);
+    scheduler.runFor(Haste.NOTED.patienceMs / 2);
     assertThat(groups).isEmpty();
-    scheduler.runFor(GroupCommit.LONGEST_OPEN_MS);
+    scheduler.runFor(Haste.NOTED.patienceMs);
     sync(0);
     commit.add("a", 1);
     commit.submit("b", 1);
     scheduler.runFor(1);
     assertThat(groups).containsExactly(List.of("alone"), List.of("a", "b"));
+  }
+
+  @Test
+  void aDepositedItemSharesTheSyncOfTheNextThatIsAwaited() {
+    var commit = new GroupCommit<String>(loop, this::write, 4);
+    var deposited = commit.submit("login", 1, Haste.DEPOSITED);
+    scheduler.runFor(150);
+    assertThat(groups).isEmpty();
+
+    commit.submit("start", 1, Haste.AWAITED);
+    scheduler.runFor(1);
+    sync(0);
+
+    assertThat(groups).containsExactly(List.of("login", "start"));
+    assertThat(deposited).isCompleted();
+  }
+
+  @Test
+  void aDepositedItemGoesAloneInTheEndAndHoldsUpNoNote() {
+    var commit = new GroupCommit<String>(loop, this::write, 4);
+    commit.submit("alone", 1, Haste.DEPOSITED);
+    scheduler.runFor(Haste.DEPOSITED.patienceMs + 1);
+    sync(0);
+
+    commit.submit("mint", 1, Haste.DEPOSITED);
+    scheduler.runFor(5);
+    commit.add("denial", 1);
+    scheduler.runFor(Haste.NOTED.patienceMs + 1);
+
+    assertThat(groups).containsExactly(List.of("alone"), List.of("mint", "denial"));
+  }
+
+  @Test
+  void manyDepositedItemsAreWorthASync() {
+    var commit = new GroupCommit<String>(loop, this::write, 1000);
+    for (int item = 0; item < GroupCommit.CROWD_ITEMS; item++) {
+      commit.submit("mint", 1, Haste.DEPOSITED);
+    }
+    scheduler.runFor(1);
+
+    assertThat(groups).hasSize(1);
   }
 
   @Test
@@ -74,7 +115,7 @@ class GroupCommitTest {
     var commit = new GroupCommit<String>(loop, this::write, 100);
     for (String item : List.of("slow", "a", "b", "c")) {
       commit.submit(item, 1);
-      scheduler.runFor(2 * GroupCommit.LONGEST_OPEN_MS);
+      scheduler.runFor(2 * Haste.NOTED.patienceMs);
     }
     sync(0);
     assertThat(groups).containsExactly(List.of("slow"), List.of("a", "b", "c"));
@@ -129,7 +170,7 @@ class GroupCommitTest {
   @CsvSource({"2, 2", "2, 5", "30, 30"})
   void groupsThatTakeNoLongerThanTheyMustAreNotSpacedOut(long quickestMs, long usualMs) {
     var commit = afterGroupsThatTook(quickestMs, usualMs);
-    commit.submit("a", 1, false);
+    commit.submit("a", 1, Haste.AWAITED);
     scheduler.runFor(1);
     assertThat(groups).containsExactly(List.of("a"));
   }
@@ -138,7 +179,7 @@ class GroupCommitTest {
   void afterGroupsThatQueuedTheNextWaitsForCompany() {
     var commit = afterGroupsThatTook(2, 40);
     for (String item : List.of("a", "b", "c")) {
-      commit.submit(item, 1, false);
+      commit.submit(item, 1, Haste.AWAITED);
       scheduler.runFor(50);
     }
     assertThat(groups).isEmpty();
@@ -151,7 +192,7 @@ class GroupCommitTest {
   void butNotIfItIsUrgentOrAmple(boolean urgent, int items) {
     var commit = afterGroupsThatTook(2, 40);
     for (int item = 0; item < items; item++) {
-      commit.submit("a", 1, urgent);
+      commit.submit("a", 1, urgent ? Haste.URGENT : Haste.AWAITED);
     }
     scheduler.runFor(1);
     assertThat(groups).singleElement().satisfies(group -> assertThat(group).hasSize(items));
