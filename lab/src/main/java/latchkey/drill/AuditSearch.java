@@ -6,14 +6,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.stream.IntStream;
 import latchkey.api.AuditQuery;
 import latchkey.api.AuditReply;
 import latchkey.api.SignInRequest;
@@ -42,30 +44,42 @@ public final class AuditSearch {
 
   private static final Duration BETWEEN_TRIES = Duration.ofSeconds(2);
 
-  private final Run run;
-  private final Client client;
-  private final String credential;
-  private final Map<Trace, Integer> found = new HashMap<>();
-  private final Set<String> unanswered = new TreeSet<>();
-  private int records;
+  private static final int READERS = 8;
 
-  private AuditSearch(Run run, Client client, String adminKey) {
+  private final Run run;
+  private final AuditReaders readers;
+  private final Map<Trace, Integer> found = new ConcurrentHashMap<>();
+  private final Set<String> unanswered = new ConcurrentSkipListSet<>();
+
+  private AuditSearch(Run run, List<Client> clients, String adminKey) {
     this.run = run;
-    this.client = client;
-    credential = client.signIn(SignInRequest.withKey(adminKey)).join().credential();
+    String credential =
+        clients.getFirst().signIn(SignInRequest.withKey(adminKey)).join().credential();
+    readers =
+        new AuditReaders(clients.stream().map(it -> reader(it, credential)).toList(), this::take);
+  }
+
+  private static AuditReaders.Reader reader(Client client, String credential) {
+    return (query, after) -> client.audit(credential, query, after, AuditQuery.MAX_LIMIT).join();
+  }
+
+  /** All start in the first region, so that a cut hides the same regions from each. */
+  private static Client client(int number, HttpsTransport transport, LabFile lab) {
+    var servers = new ArrayList<>(lab.servers().stream().map(it -> URI.create(it.api())).toList());
+    Collections.rotate(servers.subList(0, lab.regions().getFirst().servers().size()), -number);
+    return new Client(transport, servers);
   }
 
   /** A search that the cluster refuses comes back with no region answered. */
   public static Search of(History history, LabFile lab) throws IOException, InterruptedException {
     Run run = history.run();
     long setUpUs = setUpUsOf(history);
-    var servers = lab.servers().stream().map(server -> URI.create(server.api())).toList();
-    try (var transport = new HttpsTransport(Path.of(lab.ca()), 1)) {
-      var client = new Client(transport, servers);
-      var search = once(run, setUpUs, client, lab);
+    try (var transport = new HttpsTransport(Path.of(lab.ca()), READERS)) {
+      var clients = IntStream.range(0, READERS).mapToObj(it -> client(it, transport, lab)).toList();
+      var search = once(run, setUpUs, clients, lab);
       for (int left = TRIES - 1; left > 0 && !search.unanswered().isEmpty(); left--) {
         Thread.sleep(BETWEEN_TRIES);
-        search = once(run, setUpUs, client, lab);
+        search = once(run, setUpUs, clients, lab);
       }
       return search;
     }
@@ -85,9 +99,9 @@ public final class AuditSearch {
     return longest.get();
   }
 
-  private static Search once(Run run, long setUpUs, Client client, LabFile lab) {
+  private static Search once(Run run, long setUpUs, List<Client> clients, LabFile lab) {
     try {
-      return new AuditSearch(run, client, lab.adminKey()).search(setUpUs);
+      return new AuditSearch(run, clients, lab.adminKey()).search(setUpUs);
     } catch (CompletionException refused) {
       System.err.println("The search failed: " + Client.unwrap(refused).getMessage());
       return new Search(1, run.regions(), List.of(), setUpUs);
@@ -98,15 +112,17 @@ public final class AuditSearch {
     Instant zero = secondBefore(0);
     int fleet = run.devices().size();
     int stride = 1;
-    if (!read(new AuditQuery(null, null, null, zero, null), MOST_RECORDS)) {
+    if (!readers.readPeriod(zero, null, MOST_RECORDS)) {
       found.clear();
       stride = Math.ceilDiv(fleet, SAMPLED_DEVICES);
-      EVENTS_OF_NO_DEVICE.forEach(event -> readAll(new AuditQuery(null, null, event, zero, null)));
+      var queries = new ArrayList<AuditQuery>();
+      EVENTS_OF_NO_DEVICE.forEach(it -> queries.add(new AuditQuery(null, null, it, zero, null)));
       for (int device = 0; device < fleet; device += stride) {
-        readAll(new AuditQuery(null, run.devices().get(device).name(), null, zero, null));
+        queries.add(new AuditQuery(null, run.devices().get(device).name(), null, zero, null));
       }
+      readers.readAll(queries);
     }
-    readAll(new AuditQuery(null, null, null, secondBefore(-setUpUs), zero));
+    readers.readPeriod(secondBefore(-setUpUs), zero, Long.MAX_VALUE);
     var list = new ArrayList<Search.Found>();
     found.forEach((trace, count) -> list.add(new Search.Found(trace, count)));
     return new Search(stride, List.copyOf(unanswered), list, setUpUs);
@@ -117,26 +133,14 @@ public final class AuditSearch {
     return Instant.ofEpochSecond((run.startEpochUs() + timeUs) / Clock.SECOND - 1);
   }
 
-  private void readAll(AuditQuery query) {
-    read(query, Integer.MAX_VALUE);
-  }
-
-  /** Returns whether it came to the end before it had read so many records in all. */
-  private boolean read(AuditQuery query, int most) {
-    String next = null;
-    do {
-      AuditReply page = client.audit(credential, query, next, AuditQuery.MAX_LIMIT).join();
-      unanswered.addAll(page.unanswered());
-      for (JsonNode record : page.records()) {
-        // A device's search also finds the marks on it, which have a search of their own.
-        if (query.device() == null || !EVENTS_OF_NO_DEVICE.contains(text(record, "event"))) {
-          traceOf(record).ifPresent(trace -> found.merge(trace, 1, Integer::sum));
-        }
+  private void take(AuditQuery query, AuditReply page) {
+    unanswered.addAll(page.unanswered());
+    for (JsonNode record : page.records()) {
+      // A device's search also finds the marks on it, which have a search of their own.
+      if (query.device() == null || !EVENTS_OF_NO_DEVICE.contains(text(record, "event"))) {
+        traceOf(record).ifPresent(trace -> found.merge(trace, 1, Integer::sum));
       }
-      records += page.records().size();
-      next = page.next();
-    } while (next != null && records < most);
-    return next == null;
+    }
   }
 
   private static Optional<Trace> traceOf(JsonNode record) {
