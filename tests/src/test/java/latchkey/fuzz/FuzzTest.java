@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import latchkey.audit.disk.JournalFuzzer;
 import latchkey.feed.ImageFuzzer;
 import latchkey.link.FrameFuzzer;
 import latchkey.model.LoginNameFuzzer;
@@ -42,6 +43,7 @@ class FuzzTest {
         FrameFuzzer.class,
         MessageFuzzer.class,
         ImageFuzzer.class,
+        JournalFuzzer.class,
         SnapshotFuzzer.class
       })
   void noInputBreaksAParser(Class<? extends Target> target) throws Exception {

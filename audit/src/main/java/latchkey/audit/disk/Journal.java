@@ -1,6 +1,5 @@
 package latchkey.audit.disk;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
-import latchkey.linux.DurableFile;
 import latchkey.linux.Syncs;
 import org.jspecify.annotations.Nullable;
 
@@ -39,19 +37,18 @@ final class Journal {
 
   /** One file, and the segments that it has bytes of. */
   private static final class Part {
-    final OpenFile file;
+    final PaddedFile file;
     final Set<String> segments = new HashSet<>();
     final long beganNs = System.nanoTime();
-    long length;
     boolean hasFailed;
 
-    Part(OpenFile file) {
+    Part(PaddedFile file) {
       this.file = file;
     }
 
     boolean isDue() {
       return hasFailed
-          || length >= SETTLE_AT_BYTES
+          || file.length() >= SETTLE_AT_BYTES
           || System.nanoTime() - beganNs > SETTLE_AFTER_NS;
     }
   }
@@ -74,31 +71,23 @@ final class Journal {
 
   /** Returns true once the entries are durable. After false, sync their segments instead. */
   synchronized boolean commit(List<JournalEntry> entries) {
-    if (current != null && (current.hasFailed || current.length >= MOST_BYTES)) {
+    if (current != null && (current.hasFailed || current.file.length() >= MOST_BYTES)) {
       return false;
     }
     try {
       if (current == null) {
-        current = new Part(OpenFile.open(folder.resolve(ownPrefix + parts++), CREATE_NEW));
+        current = new Part(new PaddedFile(folder.resolve(ownPrefix + parts++)));
       }
       current.hasFailed = true;
-      append(current, entries);
-      current.hasFailed = !current.file.isInPlace(current.length);
-      return !current.hasFailed;
+      for (JournalEntry entry : entries) {
+        current.segments.add(entry.segment());
+      }
+      current.file.append(JournalEntry.encode(entries));
+      current.hasFailed = false;
+      return true;
     } catch (IOException _) {
       return false; // If the disk is at fault, the segments' syncs report it.
     }
-  }
-
-  private static void append(Part part, List<JournalEntry> entries) throws IOException {
-    if (part.length == 0) {
-      DurableFile.syncName(part.file.path());
-    }
-    entries.forEach(entry -> part.segments.add(entry.segment()));
-    for (ByteBuffer bytes = JournalEntry.encode(entries); bytes.hasRemaining(); ) {
-      part.length += part.file.channel().write(bytes);
-    }
-    Syncs.force(part.file.channel(), false);
   }
 
   /**

@@ -149,12 +149,15 @@ class JournalTest {
   @Test
   void aJournalThatIsTornOrDamagedAtAnyByteGivesTheWholeCommitsBeforeThat() throws IOException {
     sendTogether();
-    long first = Files.size(journals().getFirst());
     sendTogether();
-    byte[] whole = Files.readAllBytes(journals().getFirst());
+    byte[] padded = Files.readAllBytes(journals().getFirst());
+    List<JournalEntry> entries = JournalEntry.decode(padded);
+    int first = JournalEntry.encode(entries.subList(0, SERVERS)).limit();
+    int second = JournalEntry.encode(entries.subList(SERVERS, 2 * SERVERS)).limit();
+    byte[] whole = Arrays.copyOf(padded, first + second);
 
     for (int at = 0; at < whole.length; at++) {
-      byte[] damaged = whole.clone();
+      byte[] damaged = padded.clone();
       damaged[at] ^= 0x40;
       int expected = at < first ? 0 : SERVERS;
       assertThat(JournalEntry.decode(Arrays.copyOf(whole, at))).hasSize(expected);
