@@ -52,6 +52,8 @@ final class Keeper {
     return new Attempt(batch, vital).start();
   }
 
+  private record OwnAnswer(long atMs, @Nullable Throwable failure) {}
+
   private final class Attempt {
     final Batch batch;
     final boolean vital;
@@ -73,6 +75,10 @@ final class Keeper {
     final List<Member> synced = new ArrayList<>();
     boolean ownIsUnanswered = true;
     boolean ownHasSynced;
+
+    // The disk's thread sets the first and then reads the second. The loop does the reverse.
+    volatile @Nullable OwnAnswer ownAnswer;
+    volatile boolean wakesForOwn;
 
     Attempt(Batch batch, boolean vital) {
       this.batch = batch;
@@ -98,21 +104,34 @@ final class Keeper {
         outflow.turnTo(first, batch);
       }
       reportedUntilMs = Long.MAX_VALUE;
-      own.keep(batch, vital)
-          .whenCompleteAsync(
-              (_, failure) -> {
-                ownIsBad = failure != null || loop.monotonicMs() - startMs > PATIENCE_MS;
-                reportedUntilMs =
-                    failure == null ? loop.monotonicMs() + SLOW_NEWS_MS : Long.MAX_VALUE;
-                expectsOwn = false;
-                ownIsUnanswered = false;
-                ownHasSynced = failure == null;
-                answered(failure);
-              },
-              loop);
+      wakesForOwn = first.isEmpty();
+      own.keep(batch, vital).whenComplete((_, failure) -> ownEnded(failure));
       Piece piece = streams ? outflow.pack(batch) : null;
       first.forEach(member -> ask(member, piece));
       return kept;
+    }
+
+    /** For any thread. A success decides nothing until a member answers, so it wakes nobody. */
+    void ownEnded(@Nullable Throwable failure) {
+      ownAnswer = new OwnAnswer(loop.monotonicMs(), failure);
+      if (wakesForOwn || failure != null) {
+        loop.execute(this::hearOwn);
+      }
+    }
+
+    /** Takes the own disk's answer, now or as soon as it comes. */
+    void hearOwn() {
+      wakesForOwn = true;
+      OwnAnswer answer = ownAnswer;
+      if (answer == null || !ownIsUnanswered) {
+        return;
+      }
+      ownHasSynced = answer.failure() == null;
+      ownIsBad = !ownHasSynced || answer.atMs() - startMs > PATIENCE_MS;
+      reportedUntilMs = ownHasSynced ? answer.atMs() + SLOW_NEWS_MS : Long.MAX_VALUE;
+      expectsOwn = false;
+      ownIsUnanswered = false;
+      answered(answer.failure());
     }
 
     /** Those that it gives must be asked. */
@@ -140,6 +159,7 @@ final class Keeper {
           .send(member, piece, batch, vital)
           .whenComplete(
               (_, failure) -> {
+                hearOwn();
                 if ((expected.remove(member) || overdue.remove(member)) && failure != null) {
                   member.shun();
                 }
@@ -179,6 +199,10 @@ final class Keeper {
     }
 
     void losePatience() {
+      hearOwn();
+      if (kept.isDone()) {
+        return;
+      }
       if (loop.monotonicMs() - startMs >= GIVE_UP_MS) {
         kept.completeExceptionally(new IOException("too few machines synced them in time"));
         return;

@@ -377,6 +377,8 @@ final class Members {
                 .thenComparing(Member::isSilent)
                 .thenComparingLong(member -> Math.max(nowMs, member.shunnedUntilMs))
                 .thenComparing(Member::leads)
+                // Going back to a member that was once slow would cost another segment.
+                .thenComparingLong(member -> drawsLots ? member.shunnedUntilMs : 0)
                 .thenComparingLong(member -> drawsLots ? member.lot : 0));
   }
 

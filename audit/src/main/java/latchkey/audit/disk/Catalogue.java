@@ -86,6 +86,9 @@ final class Catalogue {
   /** It is asked for every batch, so it looks at no other server's growing segments. */
   synchronized boolean holds(Ranges records) {
     Ranges lacking = records.minus(heldInClosed()).minus(live.extent().ranges());
+    if (lacking.isEmpty() || growing.isEmpty()) {
+      return lacking.isEmpty();
+    }
     var servers = lacking.list().stream().map(Ranges.Range::server).distinct().toList();
     for (String prefix : Piece.prefixesFor(servers)) {
       for (Volume volume : growing.subMap(prefix, prefix + Character.MAX_VALUE).values()) {

@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import latchkey.audit.Packer;
 import latchkey.audit.Piece;
 import latchkey.audit.Tail;
@@ -34,10 +35,12 @@ final class GrowingSegment {
   private final String name;
   private final Volume volume;
   private final List<Piece> unconfirmed = new ArrayList<>();
+  private final RecentPieces recent = new RecentPieces();
   private @Nullable OpenFile file;
   private long writtenLength;
   private volatile long length;
   private volatile long deadlineNs = System.nanoTime() + OPEN_PAGE_NS;
+  private volatile long grewAtNs;
   private volatile boolean hasEnded;
   private volatile boolean isMarked;
   private volatile long unmarkAtNs;
@@ -50,6 +53,11 @@ final class GrowingSegment {
 
   Tail tail() {
     return new Tail(name, length);
+  }
+
+  /** What follows this length, if that is still in memory. */
+  Optional<Piece> recentlyAfter(long bytes) {
+    return isForgotten() ? Optional.empty() : recent.from(bytes);
   }
 
   boolean hasEnded() {
@@ -110,11 +118,12 @@ final class GrowingSegment {
       return;
     }
     Piece.Ending ending = unconfirmed.getLast().ending();
+    unconfirmed.forEach(recent::add);
     unconfirmed.forEach(volume::grew);
     unconfirmed.clear();
     length = writtenLength;
-    deadlineNs =
-        System.nanoTime() + (ending == Piece.Ending.BATCH ? OPEN_PAGE_NS : OPEN_SEGMENT_NS);
+    grewAtNs = System.nanoTime();
+    deadlineNs = grewAtNs + (ending == Piece.Ending.BATCH ? OPEN_PAGE_NS : OPEN_SEGMENT_NS);
     if (ending == Piece.Ending.SEGMENT) {
       volume.moveTo(volume.path());
       end();
@@ -137,7 +146,11 @@ final class GrowingSegment {
     unmark();
   }
 
-  void unmarkIfDue() throws IOException {
+  /** Lets go of what was needed only for a few seconds. */
+  void tidy() throws IOException {
+    if (System.nanoTime() - grewAtNs > OPEN_PAGE_NS) {
+      recent.clear();
+    }
     if (isMarked && System.nanoTime() - unmarkAtNs > 0) {
       unmark();
     }

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import latchkey.audit.Claims;
 import latchkey.audit.Ranges;
@@ -27,6 +29,7 @@ public final class Holds {
   private final Path folder;
   private final Claims claims;
   private final Map<String, Long> savedAtMs = new HashMap<>();
+  private final Set<String> withoutFile = new HashSet<>();
   private volatile boolean loaded;
   private boolean savedWithChecksums;
 
@@ -53,9 +56,13 @@ public final class Holds {
       Path file = folder.resolve(hold.server() + SUFFIX);
       Long lastMs = savedAtMs.get(hold.server());
       if (hold.delivered().isEmpty()) {
-        Files.deleteIfExists(file);
+        if (!withoutFile.contains(hold.server())) {
+          Files.deleteIfExists(file);
+          withoutFile.add(hold.server());
+        }
         savedAtMs.remove(hold.server());
       } else if (lastMs == null || nowMs - lastMs > SAVE_GAP_MS) {
+        withoutFile.remove(hold.server());
         Ranges delivered = hold.delivered().get();
         DurableFile.replace(file, withChecksums ? Checksummed.text(delivered) : delivered.text());
         savedAtMs.put(hold.server(), nowMs);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The segments that are growing in a member's folder. Whatever arrives for any of them during one
- * sync shares the next, which is the {@link Journal}'s if it is for more than one.
+ * sync shares the next, which is the {@link Journal}'s.
  */
 final class Inflow {
   /**
@@ -35,6 +36,8 @@ final class Inflow {
 
   private static final long SHORTEST_PAUSE_NS = 400_000;
   private static final long LONGEST_PAUSE_NS = 8_000_000;
+
+  private static final int BULK_BYTES = 64 << 10;
 
   private record Addition(GrowingSegment segment, Piece piece) {}
 
@@ -101,6 +104,12 @@ final class Inflow {
         .whenComplete((_, _) -> queued.decrementAndGet());
   }
 
+  /** See {@link RecentPieces}. */
+  synchronized Optional<Piece> recentlyAfter(Tail tail) {
+    Inlet inlet = growing.get(tail.segment());
+    return inlet == null ? Optional.empty() : inlet.segment.recentlyAfter(tail.length());
+  }
+
   List<Tail> tails() {
     return segments().stream()
         .filter(it -> !it.hasEnded() && !it.isForgotten())
@@ -112,7 +121,7 @@ final class Inflow {
   void closeForsaken() throws IOException {
     close(it -> it.isForsaken() || it.isForgotten());
     for (GrowingSegment segment : segments()) {
-      segment.unmarkIfDue();
+      segment.tidy();
     }
   }
 
@@ -184,7 +193,7 @@ final class Inflow {
       if (sound.keySet().stream().anyMatch(GrowingSegment::isNew)) {
         syncNames();
       }
-      if (sound.size() < 2 || !journal.commit(entries())) {
+      if (!sharesSyncs || !commitToJournal()) {
         withEach(GrowingSegment::sync);
       }
       withEach(GrowingSegment::confirm);
@@ -210,11 +219,17 @@ final class Inflow {
       }
     }
 
-    List<JournalEntry> entries() {
-      return sound.keySet().stream()
-          .flatMap(segment -> segment.unconfirmed().stream())
-          .map(piece -> new JournalEntry(piece.segment(), piece.offset(), piece.bytes()))
-          .toList();
+    /** Many bytes for one segment are not worth writing twice. */
+    boolean commitToJournal() {
+      var entries = new ArrayList<JournalEntry>();
+      long bytes = 0;
+      for (GrowingSegment segment : sound.keySet()) {
+        for (Piece piece : segment.unconfirmed()) {
+          entries.add(new JournalEntry(piece.segment(), piece.offset(), piece.bytes()));
+          bytes += piece.bytes().length;
+        }
+      }
+      return bytes > 0 && (sound.size() > 1 || bytes < BULK_BYTES) && journal.commit(entries);
     }
 
     /** A segment whose pieces have all been refused may already be another thread's. */

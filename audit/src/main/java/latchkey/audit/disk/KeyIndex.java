@@ -31,26 +31,27 @@ final class KeyIndex extends KeyFinder {
   private int count;
   private int pages;
 
-  /** A bit for each hash of the open page, and where its entries start. */
-  private final long[] inPage = new long[(1 << HASH_BITS) / Long.SIZE];
+  /** Keeps most repeats out of the entries, and is small enough to stay in a CPU's cache. */
+  private final long[] lately = new long[2048];
 
-  private int pageStart;
+  KeyIndex() {
+    Arrays.fill(lately, -1);
+  }
 
   @Override
   protected void found(Key.Kind kind, String text, int from, int to, boolean folds) {
     int hash = hash(kind, text, from, to, folds);
-    if ((inPage[hash / Long.SIZE] & 1L << hash) == 0) {
-      inPage[hash / Long.SIZE] |= 1L << hash;
+    long entry = (long) hash << Integer.SIZE | pages;
+    int slot = hash & (lately.length - 1);
+    if (lately[slot] != entry) {
+      lately[slot] = entry;
       entries = count < entries.length ? entries : Arrays.copyOf(entries, 2 * count);
-      entries[count++] = (long) hash << Integer.SIZE | pages;
+      entries[count++] = entry;
     }
   }
 
   /** What has been {@linkplain #scan scanned} since the last call is the next page. */
   void endPage() {
-    for (; pageStart < count; pageStart++) {
-      inPage[(int) (entries[pageStart] >>> Integer.SIZE) / Long.SIZE] = 0;
-    }
     pages++;
   }
 
@@ -66,7 +67,9 @@ final class KeyIndex extends KeyFinder {
           break;
         }
         long value = hash % HASHES_IN_PART * pages + (int) entries[next];
-        gaps.add(new Gap(value - last));
+        if (next == 0 || entries[next] != entries[next - 1]) {
+          gaps.add(new Gap(value - last));
+        }
         last = value;
       }
       parts.add(PART.encode(new Part(gaps)));

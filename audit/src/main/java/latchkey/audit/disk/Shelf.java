@@ -149,8 +149,12 @@ public final class Shelf implements Holder, Closeable {
 
   @Override
   public CompletableFuture<Optional<Piece>> after(Tail tail) {
-    return hasLoaded() && !parcels.mayHaveMoreThan(tail)
-        ? completedFuture(Optional.empty())
+    if (hasLoaded() && !parcels.mayHaveMoreThan(tail)) {
+      return completedFuture(Optional.empty());
+    }
+    Optional<Piece> recent = inflow.recentlyAfter(tail);
+    return recent.isPresent()
+        ? completedFuture(recent)
         : onceLoaded(reader, () -> parcels.after(tail));
   }
 

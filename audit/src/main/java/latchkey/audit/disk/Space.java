@@ -11,6 +11,11 @@ public record Space(long freeBytes, long diskBytes) {
   private static final long MAX_RESERVE_BYTES = 4L << 30;
   private static final long SAMPLE_NS = MILLISECONDS.toNanos(10);
 
+  /** Records take far longer than this to use so much room. */
+  private static final long AMPLE_SAMPLE_NS = MILLISECONDS.toNanos(900);
+
+  private static final long AMPLE_BYTES = 2L << 30;
+
   /** Measures the disk that a folder is on. */
   public interface Gauge {
     Space of(Path folder) throws IOException;
@@ -30,7 +35,7 @@ public record Space(long freeBytes, long diskBytes) {
     var last = new AtomicReference<Sample>();
     return folder -> {
       Sample sample = last.get();
-      if (sample == null || System.nanoTime() - sample.atNs() > SAMPLE_NS) {
+      if (sample == null || System.nanoTime() - sample.atNs() > sample.space().lastsNs()) {
         sample = new Sample(of(folder), System.nanoTime());
         last.set(sample);
       }
@@ -46,6 +51,10 @@ public record Space(long freeBytes, long diskBytes) {
   /** Vital records, which are few, may use a quarter of the reserve. */
   boolean takes(boolean vital) {
     return roomBytes() > (vital ? -reserveBytes() / 4 : 0);
+  }
+
+  private long lastsNs() {
+    return roomBytes() > AMPLE_BYTES ? AMPLE_SAMPLE_NS : SAMPLE_NS;
   }
 
   private long reserveBytes() {

@@ -1,6 +1,6 @@
 package latchkey.audit.disk;
 
-import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.luben.zstd.EndDirective;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import latchkey.audit.Batch;
@@ -52,11 +51,12 @@ final class StreamPacker implements Packer {
           .setHashLog(TABLE_LOG)
           .setChainLog(TABLE_LOG);
   private final Scratch scratch = new Scratch();
-  private final KeyIndex keys = new KeyIndex();
+  private final List<String> unindexed = new ArrayList<>();
   private final List<Page> pages = new ArrayList<>();
   private final List<byte[]> frames = new ArrayList<>();
   private ByteBuffer frame = ByteBuffer.allocate(Page.BYTES);
   private Extent inPage = Extent.EMPTY;
+  private CompletableFuture<KeyIndex> keys = completedFuture(new KeyIndex());
   private long pageAt;
   private long plainInPage;
   private long plainBytes;
@@ -80,7 +80,7 @@ final class StreamPacker implements Packer {
   @Override
   public Piece add(Batch batch) {
     String lines = batch.lines();
-    keys.scan(lines);
+    unindexed.add(lines);
     inPage = inPage.plus(batch.extent());
     plainBytes += lines.length();
     plainInPage += lines.length();
@@ -95,12 +95,7 @@ final class StreamPacker implements Packer {
   @Override
   public CompletableFuture<Piece> seal(boolean full) {
     zstd.close();
-    CompletableFuture<byte[]> index;
-    try {
-      index = CompletableFuture.supplyAsync(this::index, indexer);
-    } catch (RejectedExecutionException behind) {
-      return failedFuture(behind);
-    }
+    CompletableFuture<byte[]> index = keys.thenApplyAsync(this::index, indexer);
     if (full && pageAt < MAX_BYTES) {
       Extent all = pages.stream().map(Page::extent).reduce(Extent.EMPTY, Extent::plus);
       var parts = index.thenApply(end -> Stream.concat(frames.stream(), Stream.of(end)).toList());
@@ -120,7 +115,7 @@ final class StreamPacker implements Packer {
     byte[] bytes = Arrays.copyOfRange(frame.array(), from, frame.position());
     if (endsPage) {
       pages.add(page);
-      keys.endPage();
+      indexPage();
       frames.add(Arrays.copyOf(frame.array(), frame.position()));
       frame.clear();
       pageAt = page.end();
@@ -131,9 +126,23 @@ final class StreamPacker implements Packer {
     return new Piece(name, page.offset() + from, bytes, List.of(page), ending);
   }
 
-  private byte[] index() {
+  /** No acknowledgement waits for this, so another thread does it, a page at a time. */
+  private void indexPage() {
+    List<String> batches = List.copyOf(unindexed);
+    unindexed.clear();
+    keys =
+        keys.thenApplyAsync(
+            index -> {
+              batches.forEach(index::scan);
+              index.endPage();
+              return index;
+            },
+            indexer);
+  }
+
+  private byte[] index(KeyIndex ofPages) {
     var out = new ByteArrayOutputStream();
-    try (var writer = new Archive.Writer(out, pages, keys)) {
+    try (var writer = new Archive.Writer(out, pages, ofPages)) {
       writer.finish(true);
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);

@@ -95,6 +95,27 @@ class SegmentsTest {
   }
 
   @Test
+  void aFollowerGetsTheSameBytesAndPagesHoweverFarBehindItIs() throws IOException {
+    try (Shelf first = start("first", SORTING);
+        Shelf second = start("second", SORTING)) {
+      Packer packer = first.pack(NAME);
+      for (int behind : new int[] {1, 1, 2, 9, 70, 3}) {
+        for (int batch = 1; batch <= behind; batch++) {
+          first.append(packer.add(next(2)), false).join();
+          if (batch % 4 == 0) {
+            first.append(packer.endPage().orElseThrow(), false).join();
+          }
+        }
+        copy(NAME, first, second);
+
+        assertHoldsAll(second);
+        assertThat(dir.resolve("second/" + NAME))
+            .hasSameBinaryContentAs(dir.resolve("first/" + NAME));
+      }
+    }
+  }
+
+  @Test
   void aPieceThatWouldLeaveAGapIsRefusedAndSoIsANameThatLeavesTheFolder() throws IOException {
     try (Shelf member = start("member", SORTING)) {
       Packer packer = member.pack(NAME);

@@ -11,8 +11,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -31,14 +33,17 @@ import latchkey.model.Layout;
 import latchkey.model.Settings;
 import latchkey.server.audit.AuditWriter;
 import latchkey.server.audit.Platforms;
+import latchkey.wire.Feature;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Times the audit log alone: one server and three members in one JVM, with real files and TLS. It
+ * Times the audit log alone: servers and three members in one JVM, with real files and TLS. It
  * writes the records of a log again, on a schedule that no answer moves.
  *
- * <p>Arguments: an empty folder, a plain audit file, records a second, and the feature level.
+ * <p>Arguments: an empty folder, a plain audit file, records a second, the feature level, and the
+ * number of servers.
  */
 public final class AuditBenchmark {
   private static final int WARM_UP_S = 15;
@@ -50,6 +55,31 @@ public final class AuditBenchmark {
       new Layout(Stream.of("west", "central", "east").map(it -> new Layout.Region(it, 1)).toList());
 
   private record Event(String name, String[] fields) {}
+
+  /** Only a member has notes. */
+  private record Keeping(int level, @Nullable WritersFiles notes) implements Retention {
+    @Override
+    public boolean hasSegments() {
+      return Feature.AUDIT_SEGMENTS.isOnAt(level);
+    }
+
+    @Override
+    public boolean hasJournal() {
+      return notes != null && Feature.AUDIT_JOURNAL.isOnAt(level);
+    }
+
+    @Override
+    public boolean rests() {
+      return notes == null;
+    }
+
+    @Override
+    public void prepare() throws IOException {
+      if (notes != null) {
+        notes.save();
+      }
+    }
+  }
 
   private final Authority authority = Authority.create("benchmark");
   private final Map<String, InetSocketAddress> addresses = new HashMap<>();
@@ -64,13 +94,13 @@ public final class AuditBenchmark {
   public static void main(String[] args) throws Exception {
     List<Event> events = read(Path.of(args[1]));
     var benchmark = new AuditBenchmark(Path.of(args[0]), Integer.parseInt(args[3]));
-    AuditWriter writer = benchmark.startRegion();
+    List<AuditWriter> writers = benchmark.startRegion(Integer.parseInt(args[4]));
     int rate = Integer.parseInt(args[2]);
-    load(writer, events, rate, WARM_UP_S);
+    load(writers, events, rate, WARM_UP_S);
     Map<String, Double> before = cpuSeconds();
     var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
     long allocated = threads.getTotalThreadAllocatedBytes();
-    int[] waitsUs = load(writer, events, rate, MEASURED_S);
+    int[] waitsUs = load(writers, events, rate, MEASURED_S);
     allocated = threads.getTotalThreadAllocatedBytes() - allocated;
     var cores = new TreeMap<String, Double>();
     cpuSeconds()
@@ -86,7 +116,7 @@ public final class AuditBenchmark {
     System.exit(0);
   }
 
-  private AuditWriter startRegion() throws IOException {
+  private List<AuditWriter> startRegion(int servers) throws IOException {
     var members = new LinkedHashMap<Identity, LinkListener>();
     for (String id : LAYOUT.members(LAYOUT.witnessOf("west"))) {
       var member = new Identity(id, Identity.Kind.STORE, "west");
@@ -96,15 +126,31 @@ public final class AuditBenchmark {
     }
     for (var member : members.entrySet()) {
       Shelf shelf = shelf(member.getKey());
-      Channel watching = channel(member.getKey(), "audit-watch");
-      var service =
-          new HolderService(
-              "west", shelf, copies(member.getKey(), watching, shelf), () -> false, 1);
+      Channel watching = channel(member.getKey(), "audit-member-watch");
+      Copies copies = copies(member.getKey(), watching, shelf);
+      boolean leads = member.getKey().equals(members.lastEntry().getKey());
+      var notes = new WritersFiles(dir.resolve(member.getKey().id()), copies.writers());
+      copies.writers().tell(notes::note);
+      shelf.start(new Keeping(level, notes));
+      var service = new HolderService("west", shelf, copies, () -> leads, 1);
       member.getValue().serveAudit(new NettyLoop("audit-member"), service);
     }
-    var server = new Identity("west-server-0", Identity.Kind.SERVER, "west");
+    var writers = new ArrayList<AuditWriter>();
+    for (int number = 0; number < servers; number++) {
+      writers.add(startServer("west-server-" + number, servers > 1));
+    }
+    return writers;
+  }
+
+  private AuditWriter startServer(String id, boolean crowded) throws IOException {
+    var server = new Identity(id, Identity.Kind.SERVER, "west");
     Channel keeping = channel(server, "audit-copies");
-    Copies copies = copies(server, keeping, shelf(server));
+    Shelf shelf = shelf(server);
+    shelf.start(new Keeping(level, null));
+    Copies copies = copies(server, keeping, shelf);
+    if (crowded) {
+      copies.spreadOverMembers();
+    }
     return new AuditWriter(
         server.id(), Platforms.NONE, keeping.loop(), copies::keep, () -> Health.Room.OK, null);
   }
@@ -128,9 +174,7 @@ public final class AuditBenchmark {
   }
 
   private Shelf shelf(Identity self) {
-    var shelf = new Shelf(dir.resolve(self.id()), FILE_BYTES, Space.sampled());
-    shelf.start(new Retention() {});
-    return shelf;
+    return new Shelf(dir.resolve(self.id()), FILE_BYTES, Space.sampled());
   }
 
   private Channel channel(Identity self, String name) throws IOException {
@@ -151,8 +195,9 @@ public final class AuditBenchmark {
   }
 
   /** The waits, in order of size. */
-  private static int[] load(AuditWriter writer, List<Event> events, int rate, int seconds) {
+  private static int[] load(List<AuditWriter> writers, List<Event> events, int rate, int seconds) {
     var waitsUs = new AtomicIntegerArray(rate * seconds);
+    var random = new Random(1);
     long startNs = System.nanoTime();
     for (int i = 0; i < waitsUs.length(); i++) {
       long dueNs = startNs + i * 1_000_000_000L / rate;
@@ -162,11 +207,12 @@ public final class AuditBenchmark {
       int number = i;
       Event event = events.get(i % events.size());
       waitsUs.set(i, Integer.MAX_VALUE);
-      writer
+      writers
+          .get(random.nextInt(writers.size()))
           .record(event.name(), event.fields())
           .thenRun(() -> waitsUs.set(number, (int) ((System.nanoTime() - dueNs) / 1000)));
     }
-    writer.record("account").join();
+    writers.stream().map(it -> it.record("account")).toList().forEach(CompletableFuture::join);
     return IntStream.range(0, waitsUs.length()).map(waitsUs::get).sorted().toArray();
   }
 
