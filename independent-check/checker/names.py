@@ -39,6 +39,9 @@ class Retirements:
             if call.got < self._first_over_radius.get((call.user, call.device), math.inf):
                 return False
         elif is_standing(call.name):
+            # A mark on a token for another device refuses new logins, and ends no shell.
+            if call.op == "command":
+                owners = [("sign_ins", call.user), ("tokens", call.user, call.device)]
             owners.append(("device", call.device))
         else:
             owners = [("sign_in", mint.sign_in, call.device)]
@@ -54,13 +57,21 @@ class Retirements:
     def _owners(self, kind: str, field: str, subject: str) -> list[tuple]:
         if kind not in ("revoke", "lock"):
             return []
-        if field in ("principal", "key", "device"):
-            return [("device" if field == "device" else "principal", subject)]
+        if field == "device":
+            return [("device", subject)]
+        if field in ("principal", "key"):
+            return _of_a_principal(subject)
         if mint := self._history.mints.get(subject):
-            return [("principal", mint.user), ("sign_in", mint.sign_in, mint.device)]
+            return [*_of_a_principal(mint.user, mint.device), ("sign_in", mint.sign_in, mint.device)]
         if sign_in := self._history.sign_ins.get(subject):
-            return [("principal", sign_in.user)]
-        return [("principal", name) for name in subject.split(":")[2:3]]
+            return _of_a_principal(sign_in.user)
+        names = subject.split(":")[2:4]
+        return _of_a_principal(*names) if names else []
+
+
+def _of_a_principal(user: str, tokens_device: str = "") -> list[tuple]:
+    scope = ("tokens", user, tokens_device) if tokens_device else ("sign_ins", user)
+    return [("principal", user), scope]
 
 
 def retired(history: "History") -> Iterator[Tally]:

@@ -86,9 +86,15 @@ class OwnPorts(Story):
 
 
 class Namesakes(Story):
-    def test_any_revocation_of_the_principal_ends_those_under_a_standing_name(self) -> None:
+    def test_a_mark_on_a_token_for_another_device_ends_no_shell(self) -> None:
         self.record.run.shared = self.record.run.by_name = ("router",)
         self.revoke(2, "token:0123456789abcdef:alice:elsewhere")
+        self.command(5, **REVOKED)
+        self.breaks("S1")
+
+    def test_one_for_this_device_ends_those_under_a_standing_name(self) -> None:
+        self.record.run.shared = self.record.run.by_name = ("router",)
+        self.revoke(2, "token:0123456789abcdef:alice:router")
         self.command(5, **REVOKED)
         self.holds()
         self.command(1.5, **REVOKED)

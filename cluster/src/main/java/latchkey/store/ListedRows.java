@@ -174,7 +174,7 @@ record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, int region) {
         log.sessions().started().stream()
             .filter(
                 task -> RadiusSession.namesAToken(task) && log.placeNamedBy(task) == Lists.NOWHERE)
-            .filter(task -> hit || judge.view().marks().namesToken(RadiusSession.tokenIn(task)))
+            .filter(task -> hit || judge.isHit(line, task))
             .toList();
     return new UnnamedRow(
         line,

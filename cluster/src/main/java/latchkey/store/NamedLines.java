@@ -103,7 +103,7 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
   public long nameFor(Minted token, long nowMs) {
     Device device = home.require(token.device());
     home.enforcedLocks().checkClear(token.signIn().principal(), token.device());
-    return offers().nameFor(token, device.platform(), nowMs).number();
+    return offers().nameFor(token, device, nowMs).number();
   }
 
   @Override

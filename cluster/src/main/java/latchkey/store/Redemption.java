@@ -15,6 +15,7 @@ import latchkey.wire.Since;
  * @param freeNumber if the line is barred, the number of a name that is not
  * @param attributes those that came with the request that opened the login
  * @param deposited whether the shard holds the login's audit record
+ * @param origin for a login over RADIUS, what follows the token's id in its Class
  */
 public record Redemption(
     Optional<Refusal> refusal,
@@ -24,15 +25,17 @@ public record Redemption(
     Optional<LineSummary> line,
     @Since(2) long freeNumber,
     @Since(2) Bytes attributes,
-    @Since(3) boolean deposited) {
+    @Since(3) boolean deposited,
+    @Since(5) String origin) {
   static final Bytes NO_ATTRIBUTES = new Bytes(new byte[0]);
 
   public static Redemption refused(Refusal refusal, String tokenId) {
     return new Redemption(
-        Optional.of(refusal), tokenId, 0, false, Optional.empty(), 0, NO_ATTRIBUTES, false);
+        Optional.of(refusal), tokenId, 0, false, Optional.empty(), 0, NO_ATTRIBUTES, false, "");
   }
 
   Redemption withDeposit() {
-    return new Redemption(refusal, tokenId, privilege, resend, line, freeNumber, attributes, true);
+    return new Redemption(
+        refusal, tokenId, privilege, resend, line, freeNumber, attributes, true, origin);
   }
 }

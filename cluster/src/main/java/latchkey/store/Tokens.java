@@ -16,6 +16,7 @@ import latchkey.model.Digest;
 import latchkey.model.Growth;
 import latchkey.model.Line;
 import latchkey.model.Minted;
+import latchkey.model.RadiusSession;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Standing;
@@ -70,7 +71,8 @@ final class Tokens {
       @Since(2) Optional<Digest> sent,
       @Since(2) List<Digest> misused,
       @Since(2) long freeNumber,
-      @Since(2) Bytes attributes) {
+      @Since(2) Bytes attributes,
+      @Since(5) String origin) {
     Redemption answer(StoreCommand.Redeem asked) {
       Optional<Digest> copy = asked.sender().map(Sender::request);
       boolean bothHaveSenders = sent.isPresent() && copy.isPresent();
@@ -84,7 +86,7 @@ final class Tokens {
 
     Redemption redemption(boolean resend, Optional<LineSummary> line) {
       return new Redemption(
-          refusal, tokenId, privilege, resend, line, freeNumber, attributes, false);
+          refusal, tokenId, privilege, resend, line, freeNumber, attributes, false, origin);
     }
   }
 
@@ -323,7 +325,10 @@ final class Tokens {
             redeem.sender().map(Sender::request),
             token.misused(),
             refusal == Refusal.BARRED ? lines.get().nameFor(token.minted(), nowMs) : 0,
-            refusal == null ? attributesOf(redeem) : Redemption.NO_ATTRIBUTES);
+            refusal == null ? attributesOf(redeem) : Redemption.NO_ATTRIBUTES,
+            refusal == null && line.isOverRadius() && Feature.LOGIN_NAMES.isOnAt(mirror.level())
+                ? RadiusSession.originOf(token.minted())
+                : "");
     unspent.remove(token.hash());
     count(token, -1);
     keep(receipt, token.minted().signIn().principal());

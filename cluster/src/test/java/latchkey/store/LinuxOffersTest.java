@@ -11,7 +11,6 @@ import latchkey.model.LoginName;
 import latchkey.model.Platform;
 import latchkey.model.Subject;
 import latchkey.store.Shard.Session;
-import latchkey.testing.KnownIssue;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
@@ -19,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** The name that a Linux host is offered must work over TACACS+, though it also uses RADIUS. */
 class LinuxOffersTest {
   private final Shard shard = new Shard(Level.NEWEST);
-  private final Device host = shard.put("host", "192.0.2.3", Platform.LINUX);
+  private Device host = putHost(shard, false);
 
   LinuxOffersTest() {
     shard.revoke(Subject.principal("alice"));
@@ -36,7 +35,7 @@ class LinuxOffersTest {
   @Test
   void ifItUsedTacacsBeforeTheUpgrade() {
     var old = new Shard(Feature.LOGIN_NAMES.level() - 1);
-    Device box = old.put("host", "192.0.2.3", Platform.LINUX);
+    Device box = putHost(old, false);
     old.logIn("bob", box).start().stop();
     old.take(new Delta.Upgraded(Level.NEWEST, List.of(Subject.principal("alice")), false));
     old.logInOverRadius(old.signIn("bob"), box, "1");
@@ -55,11 +54,26 @@ class LinuxOffersTest {
   }
 
   @Test
-  @KnownIssue
+  void onceItsRecordIsNoLongerThatOfAStockSshd() {
+    shard.logInOverRadius(shard.signIn("bob"), host, "1");
+    assertThat(shard.mint("alice", host).given).as("the plain name").isZero();
+
+    host = putHost(shard, true);
+
+    assertThatAlicesOfferedNameWorks();
+  }
+
+  @Test
   void atItsFirstLoginOverTacacs() {
+    host = putHost(shard, true);
     shard.logInOverRadius(shard.signIn("bob"), host, "1");
 
     assertThatAlicesOfferedNameWorks();
+  }
+
+  private static Device putHost(Shard in, boolean requireMessageAuthenticator) {
+    in.requireMessageAuthenticator = requireMessageAuthenticator;
+    return in.put("host", "192.0.2.3", Platform.LINUX);
   }
 
   private void assertThatAlicesOfferedNameWorks() {

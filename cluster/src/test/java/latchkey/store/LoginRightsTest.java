@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import latchkey.model.Device;
+import latchkey.model.Edit;
 import latchkey.model.Line;
 import latchkey.model.LoginName;
 import latchkey.model.Platform;
@@ -32,6 +33,46 @@ class LoginRightsTest {
   private final Device nexus = shard.put("nexus", "192.0.2.1", Platform.NXOS);
   private final Device router = shard.put("router", "192.0.2.2", Platform.IOS);
   private final Device host = shard.put("host", "192.0.2.3", Platform.LINUX);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMarkOnATokenEndsStandingShellsOnlyOnItsOwnDevice(boolean tagged) {
+    if (tagged) {
+      shard.revoke(Subject.principal("alice"));
+    }
+    Session shell = shard.logIn("alice", host);
+
+    shard.revoke(shard.mint(shell.signIn, nexus).token());
+    assertThat(shell.command()).isEmpty();
+    assertThat(shard.mint("alice", host).redeem(shell.line).refusal()).isPresent();
+
+    shard.revoke(shard.mint("alice", host).token());
+    assertThat(shell.command()).isPresent();
+  }
+
+  @Test
+  void andOnABoxThatWasOnceThatDevice() {
+    Session stolen = shard.logIn("alice", host);
+    Device renamed =
+        shard.put("renamed", "192.0.2.3", Platform.LINUX, new Edit.RemoveDevice("host"));
+    shard.logIn("alice", renamed);
+
+    shard.revoke(stolen.token());
+
+    assertThat(stolen.movedTo(renamed).command()).isPresent();
+  }
+
+  /** The shard has the same rows as if that sign-in had never been on the device. */
+  @Test
+  void aMarkOnASignInEndsThemThoughItsOwnLoginHasBeenDropped() {
+    Session stolen = shard.logIn("alice", host).account(STOP, "");
+    shard.runFor(2 * Shard.LIFETIME_MS);
+    shard.logIn("alice", host);
+
+    shard.revoke(stolen.signIn.subject());
+
+    assertThat(stolen.command()).isPresent();
+  }
 
   /** Few tasks and ids, so that records are lost, repeated, reordered and taken for one another. */
   @ParameterizedTest
@@ -225,7 +266,7 @@ class LoginRightsTest {
   }
 
   @Test
-  void aLinuxHostIsOfferedThePlainNameWhileItsLoginsComeOverRadius() {
+  void aLinuxHostIsOfferedThePlainNameWhileItsLoginsComeOverRadius() { shard.requireMessageAuthenticator = false; shard.put("host", "192.0.2.3", Platform.LINUX);
     shard.revoke(Subject.principal("alice"));
     assertThat(shard.mint("alice", host).given).isNotZero();
 

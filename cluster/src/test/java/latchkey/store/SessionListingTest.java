@@ -10,18 +10,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import latchkey.feed.Delta;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Line;
 import latchkey.model.Platform;
+import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.store.Shard.Session;
 import latchkey.store.shells.Scope;
 import latchkey.store.shells.ShellListing.UnnamedRow;
-import latchkey.testing.KnownIssue;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What a shard with login names lists, and what it offers to be disconnected. */
 class SessionListingTest {
@@ -146,7 +149,7 @@ class SessionListingTest {
 
   @Test
   void aSessionOfAForgottenLoginIsListedAndEndedByALaterMarkOnItsUser() {
-    forgottenSession();
+    forgottenLogin().account(START, "B");
     assertThat(page(ALL).unnamed()).extracting(UnnamedRow::revoked).containsExactly(false);
 
     shard.revoke(ALICE);
@@ -155,15 +158,57 @@ class SessionListingTest {
         .containsExactly(true);
   }
 
-  /**
-   * Its Class does not say whose token it was, and the session of a good sign-in must be spared.
-   */
   @Test
-  @KnownIssue
-  void andByOneOnItsSignIn() {
-    shard.revoke(forgottenSession().signIn.subject());
-    assertThat(page(TO_DISCONNECT).unnamed())
-        .anyMatch(it -> it.hitWhileOpen() || !it.hitTasks().isEmpty());
+  void aMarkOnItsSignInEndsItAndSparesThatOfAnotherSignIn() {
+    Session good = radius().account(STOP, "G");
+    Session stolen = forgottenLogin();
+    stolen.account(START, stolen.classed("B"));
+    good.account(START, good.classed("C"));
+
+    shard.revoke(stolen.signIn.subject());
+
+    assertThat(tasksToDisconnect()).containsExactly(stolen.classed("B"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void soDoesAnyMarkFromBeforeItsStart(Subject.Kind kind) {
+    Session stolen = forgottenLogin();
+    shard.revoke(
+        switch (kind) {
+          case PRINCIPAL -> ALICE;
+          case DEVICE -> Subject.device(junos.name());
+          case KEY -> Subject.key("alice", stolen.signIn.keySerial());
+          case SIGN_IN -> stolen.signIn.subject();
+          case TOKEN -> stolen.token();
+        });
+    Session good = radius().account(STOP, "G");
+    shard.runFor(2 * LIFETIME_MS);
+
+    good.account(START, good.classed("C"));
+    stolen.account(START, stolen.classed("B"));
+
+    assertThat(tasksToDisconnect()).containsExactly(stolen.classed("B"));
+  }
+
+  @Test
+  void aMarkOnASignInFindsItsSessionAmongThoseOfAHundredOthers() {
+    Session stolen = radius();
+    stolen.account(START, stolen.classed("A"));
+    for (int at = 0; at < 100; at++) {
+      Session other = radius();
+      other.account(START, other.classed("S" + at));
+    }
+
+    shard.revoke(stolen.signIn.subject());
+
+    assertThat(tasksToDisconnect()).containsExactly(stolen.classed("A"));
+  }
+
+  /** A request by name alone would end the good shell in both, and a revoked one in only one. */
+  @Test
+  void aNoteLooksTheSameWhetherOrNotAMarkHitItsShell() {
+    assertThat(noteAfterAMark(true)).isEqualTo(noteAfterAMark(false)).hasSize(1);
   }
 
   @Test
@@ -377,10 +422,34 @@ class SessionListingTest {
     }
   }
 
-  private Session forgottenSession() {
-    Session shell = radius().account(STOP, "A");
+  private static List<UnnamedRow> noteAfterAMark(boolean onItsSignIn) {
+    var small = new Shard(Level.NEWEST);
+    small.budget = 1;
+    Device box = small.put("box", "192.0.2.1", Platform.JUNOS);
+    SignIn own = small.signIn("alice");
+    SignIn other = small.signIn("alice");
+    small.logInOverRadius(own, box, "1");
+    small.logInOverRadius(small.signIn("bob"), box, "2");
+    small.runFor(3 * LIFETIME_MS);
+    small.logInOverRadius(small.signIn("alice"), box, "3");
+    small.revoke((onItsSignIn ? own : other).subject());
+    return small.page(TO_DISCONNECT, 0, 9).unnamed();
+  }
+
+  private Session forgottenLogin() {
+    var byKey = new SignIn("alice", -1, 7, shard.state.mirror.index(), Long.MAX_VALUE);
+    Session shell = shard.logInOverRadius(byKey, junos, "1").account(STOP, "A");
     shard.runFor(2 * LIFETIME_MS);
-    return shell.account(START, shell.classed("B"));
+    return shell;
+  }
+
+  private List<String> tasksToDisconnect() {
+    LoginPage page = page(TO_DISCONNECT);
+    assertThat(page.unnamed()).noneMatch(UnnamedRow::hitWhileOpen);
+    return Stream.concat(
+            page.logins().stream().map(it -> it.login().task()),
+            page.unnamed().stream().flatMap(it -> it.hitTasks().stream()))
+        .toList();
   }
 
   private Session radius() {

@@ -60,6 +60,7 @@ final class Shard {
     Device device;
     Line line;
     String task;
+    String origin = "";
 
     private Session(SignIn signIn, Device device) {
       this.signIn = signIn;
@@ -90,10 +91,18 @@ final class Shard {
       var attributes = new Bytes(new byte[line.isOverRadius() ? 1 : 0]);
       var sender =
           new StoreCommand.Sender(address(), Digest.of("request " + serial), attributes, budget);
-      return (Redemption)
-          state.apply(
-              new StoreCommand.Redeem(
-                  hash(), hash(), line, Standing.CURRENT, loginLifetimeMs, Optional.of(sender)));
+      var answer =
+          (Redemption)
+              state.apply(
+                  new StoreCommand.Redeem(
+                      hash(),
+                      hash(),
+                      line,
+                      Standing.CURRENT,
+                      loginLifetimeMs,
+                      Optional.of(sender)));
+      origin = answer.origin();
+      return answer;
     }
 
     /** As a server that is still at the first level, and knows the box by another name. */
@@ -145,7 +154,7 @@ final class Shard {
 
     /** The task of a RADIUS session that repeats its Class. */
     String classed(String sessionId) {
-      return RadiusSession.task(token().id(), sessionId);
+      return RadiusSession.task(token().id() + origin, sessionId);
     }
 
     /** Empty for a permit. */
@@ -179,6 +188,7 @@ final class Shard {
   long loginLifetimeMs = LIFETIME_MS;
   int budget = 1_000_000;
   String boxInNetwork = "198.51.100.1";
+  boolean requireMessageAuthenticator = true;
   private long serials;
 
   Shard(int level) {
@@ -202,7 +212,7 @@ final class Shard {
             "west",
             List.of(),
             List.of(new Bytes(new byte[1])),
-            true,
+            requireMessageAuthenticator,
             0,
             false);
     var edits = new ArrayList<>(List.of(with));

@@ -20,13 +20,15 @@ final class Drafts {
 
   private static final class Draft {
     final Estate base;
+    final int level;
     final EstateEditor editor;
     int chunks;
     boolean refused;
 
-    Draft(Estate base) {
-      this.base = base;
-      this.editor = new EstateEditor(base);
+    Draft(View view) {
+      base = view.estate();
+      level = view.level();
+      editor = new EstateEditor(base, level);
     }
 
     void advance(List<List<Edit>> staged, int most) {
@@ -65,6 +67,8 @@ final class Drafts {
   }
 
   private static Draft usable(@Nullable Draft draft, View view) {
-    return draft != null && draft.base == view.estate() ? draft : new Draft(view.estate());
+    return draft != null && draft.base == view.estate() && draft.level == view.level()
+        ? draft
+        : new Draft(view);
   }
 }

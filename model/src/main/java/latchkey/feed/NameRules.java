@@ -138,10 +138,11 @@ public final class NameRules {
       return signInNameRetiredAt(token) > redeemedAt;
     }
     if (LoginName.isTag(line.number())) {
-      return retaggedAt(line.user(), line.device()) > redeemedAt;
+      return retaggedAt(line.user(), line.device()) > redeemedAt && mayBeHitSince(line, redeemedAt);
     }
     boolean retiredSince = plainRetiredAt(line.user(), line.device()) > redeemedAt;
-    if (retiredSince && (inDoubt || line.kind() == LineKind.SHARED)) {
+    if (retiredSince
+        && (line.kind() == LineKind.SHARED ? mayBeHitSince(line, redeemedAt) : inDoubt)) {
       return true;
     }
     // Nobody knows on which boxes a numbered name was barred.
@@ -163,6 +164,20 @@ public final class NameRules {
    */
   private boolean mayBeShared(@Nullable Tenure tenure, Minted token) {
     return tenure != null && (tenure.takenAt() > token.mintIndex() || isRecent(tenure.crossedAt()));
+  }
+
+  /**
+   * Whether what retired a standing name after this index may have hit a shell on the line's box. A
+   * mark on a token for another device cannot, unless the box may once have been that device.
+   */
+  private boolean mayBeHitSince(Line line, long index) {
+    Tenure tenure = tenureOf(line);
+    return tenure == null
+        || Math.max(tenure.takenAt(), tenure.leftAt()) != 0
+        || view.estate().lineages().of(line.device()) != null
+        || Math.max(marks.horizon(), marks.newestOnLogins(line.user(), line.device())) > index
+        || retirements.ofDevice(line.device()).retaggedAt() > index
+        || retirements.era().retaggedAt() > index;
   }
 
   private boolean hasCrossed(String device) {

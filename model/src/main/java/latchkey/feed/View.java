@@ -154,7 +154,7 @@ public record View(
     return switch (delta) {
       case Delta.Marked(List<Mark> written) -> step(estate, written, staged);
       case Delta.Edited(List<Edit> edits) -> {
-        var editor = new EstateEditor(estate);
+        var editor = new EstateEditor(estate, level);
         edits.forEach(editor::apply);
         yield edited(editor, staged);
       }

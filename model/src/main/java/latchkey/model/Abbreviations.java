@@ -2,13 +2,25 @@ package latchkey.model;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import latchkey.wire.Feature;
 
 /** Reads login names, and finds the principals of abbreviated ones. Any thread may call it. */
 public final class Abbreviations {
-  private record Index(Table<String, Account> accounts, Map<String, List<String>> byHash) {}
+  /** One of a principal's hashes. */
+  private record Claim(String principal, int rank, int hash) {}
+
+  private record Index(Table<String, Account> accounts, Map<String, List<Claim>> byHash) {}
+
+  /** So no principal loses an abbreviation to one that is added later. */
+  private static final Comparator<Claim> PRECEDENCE =
+      Comparator.comparingInt(Claim::rank)
+          .thenComparingInt(Claim::hash)
+          .thenComparing(Claim::principal);
 
   private static final Abbreviations FOR_OPERATORS = new Abbreviations();
 
@@ -23,7 +35,7 @@ public final class Abbreviations {
         : name;
   }
 
-  /** An abbreviated name stays so unless it fits exactly one principal. */
+  /** An abbreviated name stays so if it fits no principal, or has a number and fits several. */
   public LoginName read(String typed, Estate estate) {
     LoginName name = LoginName.parse(typed);
     if (!name.isAbbreviated()) {
@@ -31,9 +43,29 @@ public final class Abbreviations {
     }
     List<String> fitting =
         byHash(estate.accounts()).getOrDefault(keyOf(name.hashLetters()), List.of()).stream()
-            .filter(name::canBeOf)
+            .filter(it -> name.abbreviates(it.principal(), it.hash()))
+            .sorted(PRECEDENCE)
+            .map(Claim::principal)
             .toList();
-    return fitting.size() == 1 ? new LoginName(fitting.getFirst(), name.number()) : name;
+    return fitting.isEmpty() || (fitting.size() > 1 && !name.isTagged())
+        ? name
+        : new LoginName(fitting.getFirst(), name.number());
+  }
+
+  /** The spelling that a mint gives for such a device: the first that is read back as this name. */
+  public String spell(LoginName name, Platform platform, Estate estate, int level) {
+    String usual = name.textOn(platform, level);
+    return name.isTagged() && LoginName.mayCollideOn(platform)
+        ? name.spellingsOn(platform).stream()
+            .filter(it -> it.length() <= usual.length() && read(it, estate).equals(name))
+            .findFirst()
+            .orElse(usual)
+        : usual;
+  }
+
+  /** The same, for a listing or a message. */
+  public static String shown(LoginName name, Platform platform, Estate estate, int level) {
+    return FOR_OPERATORS.spell(name, platform, estate, level);
   }
 
   /**
@@ -52,12 +84,20 @@ public final class Abbreviations {
     return hashLetters.substring(0, LoginName.FEWEST_HASH_LETTERS);
   }
 
-  private Map<String, List<String>> byHash(Table<String, Account> accounts) {
+  private static Stream<Claim> claimsOf(Account account) {
+    return IntStream.range(0, LoginName.HASHES)
+        .mapToObj(hash -> new Claim(account.principal().name(), account.rank(), hash));
+  }
+
+  private Map<String, List<Claim>> byHash(Table<String, Account> accounts) {
     Index known = index;
     if (known.accounts() != accounts) {
-      var names = accounts.values().map(account -> account.principal().name());
+      Stream<Claim> claims = accounts.values().flatMap(Abbreviations::claimsOf);
       known =
-          new Index(accounts, names.collect(groupingBy(it -> keyOf(LoginName.hashLettersOf(it)))));
+          new Index(
+              accounts,
+              claims.collect(
+                  groupingBy(it -> keyOf(LoginName.hashLettersOf(it.principal(), it.hash())))));
       index = known;
     }
     return known.byHash();

@@ -15,6 +15,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import latchkey.wire.Feature;
+import latchkey.wire.Level;
 
 /** Makes one edited copy of an estate. Edits that do not fit throw {@link Refused}. */
 public final class EstateEditor {
@@ -41,8 +43,19 @@ public final class EstateEditor {
   private final List<String> demoted = new ArrayList<>();
   private final List<String> editedDevices = new ArrayList<>();
 
+  private final int level;
+
+  /** That of the principals which this change adds, once it has been worked out. */
+  private int newRank;
+
+  /** One that gives no ranks. */
   public EstateEditor(Estate before) {
+    this(before, Level.FIRST);
+  }
+
+  public EstateEditor(Estate before, int level) {
     this.before = before;
+    this.level = level;
     this.sieve = new SuccessionSieve(before);
     this.accounts = before.accounts().edit();
     this.devices = before.devices().edit();
@@ -183,15 +196,26 @@ public final class EstateEditor {
   private void put(Principal principal) {
     Account old = accounts.get(principal.name());
     if (old != null && old.principal().kind() == principal.kind()) {
-      accounts.put(principal.name(), new Account(principal, old.enrolment(), old.keys()));
+      accounts.put(
+          principal.name(), new Account(principal, old.enrolment(), old.keys(), old.rank()));
       if (Stream.of(Need.ADMIN, Need.INVITE)
           .anyMatch(need -> need.isMetBy(old.principal()) && !need.isMetBy(principal))) {
         demoted.add(principal.name());
       }
     } else {
       removePrincipal(principal.name());
-      accounts.put(principal.name(), new Account(principal, Optional.empty(), List.of()));
+      accounts.put(
+          principal.name(), new Account(principal, Optional.empty(), List.of(), newRank()));
     }
+  }
+
+  private int newRank() {
+    if (newRank == 0
+        && Feature.LOGIN_NAMES.isOnAt(level)
+        && before.deviceCounts.keySet().stream().anyMatch(LoginName::mayCollideOn)) {
+      newRank = 1 + before.accounts().values().mapToInt(Account::rank).max().orElse(0);
+    }
+    return newRank;
   }
 
   private void enrol(String name, Enrolment enrolment) {
@@ -199,7 +223,7 @@ public final class EstateEditor {
     if (old.enrolment().filter(known -> known.version() != enrolment.version()).isPresent()) {
       ended.add(Subject.principal(name));
     }
-    accounts.put(name, new Account(old.principal(), Optional.of(enrolment), List.of()));
+    accounts.put(name, new Account(old.principal(), Optional.of(enrolment), List.of(), old.rank()));
   }
 
   private void reseal(Edit.ResealCodeSecret reseal) {
@@ -226,7 +250,7 @@ public final class EstateEditor {
         ended.add(Subject.key(name, key.serial()));
       }
     }
-    accounts.put(name, new Account(old.principal(), Optional.empty(), keys));
+    accounts.put(name, new Account(old.principal(), Optional.empty(), keys, old.rank()));
   }
 
   private Account account(String name, Principal.Kind kind, String what) {

@@ -1,6 +1,7 @@
 package latchkey.model;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.wire.Feature;
 
@@ -32,6 +33,14 @@ public record LoginName(String principal, long number) {
 
   /** All that fit beside a tag in the shortest name that a platform may have. */
   static final int FEWEST_HASH_LETTERS = 5;
+
+  /** Each principal has this many hashes, in case the first ones abbreviate others' names too. */
+  static final int HASHES = 4;
+
+  /** Whether its abbreviations may have less than a whole hash. */
+  static boolean mayCollideOn(Platform platform) {
+    return platform.longestUserName() < "_a.".length() + HASH_LETTERS + Tags.LENGTH;
+  }
 
   /**
    * The name of this sign-in on this device, for as long as nothing retires it after this index.
@@ -122,9 +131,15 @@ public record LoginName(String principal, long number) {
   /** Whether this is one of that principal's names. */
   public boolean canBeOf(String other) {
     return isAbbreviated()
-        ? hashLettersOf(other).startsWith(hashLetters())
-            && other.startsWith(principal.substring(0, principal.indexOf('+')))
+        ? IntStream.range(0, HASHES).anyMatch(hash -> abbreviates(other, hash))
         : principal.equals(other);
+  }
+
+  /** A numbered name has only the first hash. */
+  boolean abbreviates(String other, int hash) {
+    return (hash == 0 || isTagged())
+        && other.startsWith(principal.substring(0, principal.indexOf('+')))
+        && hashLettersOf(other, hash).startsWith(hashLetters());
   }
 
   /** The usual spelling, whatever the device. */
@@ -132,16 +147,18 @@ public record LoginName(String principal, long number) {
     return number == 0 ? principal : principal + '+' + suffix();
   }
 
-  /** The spelling that a mint gives for such a device. */
+  /** The spelling for such a device, unless {@link Abbreviations#spell} finds that taken. */
   public String textOn(Platform platform, int level) {
     return isTagged() || (number != 0 && Feature.NAMES_THAT_FIT.isOnAt(level))
-        ? fitting(platform)
+        ? fitting(platform, 0)
         : text();
   }
 
   /** Each spelling that a mint may ever have given for such a device, the newest first. */
   public List<String> spellingsOn(Platform platform) {
-    return Stream.of(number == 0 ? principal : fitting(platform), text()).distinct().toList();
+    int hashes = number == 0 ? 0 : isTagged() && mayCollideOn(platform) ? HASHES : 1;
+    Stream<String> fitting = IntStream.range(0, hashes).mapToObj(hash -> fitting(platform, hash));
+    return Stream.concat(fitting, Stream.of(text())).distinct().toList();
   }
 
   /** Of an abbreviated name. */
@@ -149,8 +166,8 @@ public record LoginName(String principal, long number) {
     return principal.substring(principal.indexOf('+') + 1);
   }
 
-  static String hashLettersOf(String principal) {
-    long hash = Digest.of(principal).high() >>> 1;
+  static String hashLettersOf(String principal, int which) {
+    long hash = Digest.of(which == 0 ? principal : principal + " " + which).high() >>> 1;
     var letters = new StringBuilder();
     for (; letters.length() < HASH_LETTERS; hash /= 26) {
       letters.append((char) ('a' + hash % 26));
@@ -162,7 +179,7 @@ public record LoginName(String principal, long number) {
     return isTagged() ? Tags.text(number) : Long.toString(number);
   }
 
-  private String fitting(Platform platform) {
+  private String fitting(Platform platform, int hash) {
     String start = platform.spelling() == Spelling.DOT ? "_" : "";
     String separator = platform.spelling() == Spelling.DOT ? "." : "+";
     String suffix = suffix();
@@ -174,7 +191,7 @@ public record LoginName(String principal, long number) {
     return start
         + principal.substring(0, Math.max(room - letters, 1))
         + separator
-        + hashLettersOf(principal).substring(0, letters)
+        + hashLettersOf(principal, hash).substring(0, letters)
         + suffix;
   }
 

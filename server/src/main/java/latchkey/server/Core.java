@@ -156,7 +156,7 @@ final class Core {
 
   /** As a mint spells it for this device. */
   String spell(LoginName name, Platform platform) {
-    return name.textOn(platform, mirror.level());
+    return abbreviations.spell(name, platform, view().estate(), mirror.level());
   }
 
   Depositor depositorOf(Layout.Shard shard) {

@@ -139,12 +139,12 @@ class KeptLinesTest {
   }
 
   @Test
-  void aMarkOnATokenForAnotherDeviceEndsOnlyTheYesUnderTheStandingName() {
+  void aMarkOnAnotherSignInEndsOnlyTheYesUnderTheStandingName() {
     var signedIn = west.signIn(BACKUP);
     Shell standing = west.open(west.connectAs(BACKUP, signedIn, SWITCH));
     Shell tagged = west.logIn(signedIn, SWITCH);
 
-    assertThat(other.revoke(west.logIn(signedIn, ROUTER))).isEqualTo(SAVED);
+    assertThat(other.revoke(west.signIn(BACKUP).signIn().subject())).isEqualTo(SAVED);
     world.runFor(ofSeconds(1));
 
     assertThat(standing.run(SHOW)).isEqualTo(BARRED);

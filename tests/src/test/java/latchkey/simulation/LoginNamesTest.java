@@ -69,8 +69,7 @@ class LoginNamesTest {
     var west = world.region(WEST);
     var shells = new ArrayList<Shell>();
     for (int marks = 0; marks < 2; marks++) {
-      shells.add(west.logIn(BACKUP, HOST));
-      assertThat(west.revoke(west.logIn(BACKUP, ROUTER))).isEqualTo(SAVED);
+      shells.add(west.logIn(BACKUP, HOST)); assertThat(west.revoke(west.signIn(BACKUP).signIn().subject())).isEqualTo(SAVED);
     }
     assertThat(shells.stream().map(Shell::stop)).containsOnly(DONE);
     Box box = world.history().box(HOST);
@@ -91,8 +90,7 @@ class LoginNamesTest {
   void aCloseBringsThePlainNameBackBesideTheTaggedOneAndRevivesNoLogin(long seed) {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);
-    Shell retired = west.logIn(BACKUP, HOST);
-    assertThat(west.revoke(west.logIn(BACKUP, ROUTER))).isEqualTo(SAVED);
+    Shell retired = west.logIn(BACKUP, HOST); assertThat(west.revoke(west.signIn(BACKUP).signIn().subject())).isEqualTo(SAVED);
     Shell tagged = west.logIn(BACKUP, HOST);
     world.runFor(ofSeconds(2));
 

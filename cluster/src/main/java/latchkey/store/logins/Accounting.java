@@ -1,6 +1,7 @@
 package latchkey.store.logins;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import latchkey.model.Minted;
@@ -42,12 +43,12 @@ final class Accounting {
     Sessions overtaken = log.sessions().overtaken(start, log.newest(Row.Terms::atMs));
     return overtaken != null
         ? log.with(log.rows(), overtaken)
-        : log.with(
-            rowsAfterAStart(log, start.task(), index), log.sessions().starting(start.task()));
+        : log.with(rowsAfterAStart(log, start, index), log.sessions().starting(start.task()));
   }
 
   /** A start that no login awaits is a further session, which may be any login's. */
-  private static List<Row> rowsAfterAStart(LineLog log, String task, long index) {
+  private static List<Row> rowsAfterAStart(LineLog log, SessionRecord start, long index) {
+    String task = start.task();
     List<Row> rows = log.rows();
     int waiting = placeAwaiting(log, task);
     if (waiting != Lists.NOWHERE) {
@@ -64,6 +65,13 @@ final class Accounting {
         if (row.isNamed() && narrow.tokenOn(log.line()).namesItsSignIn()) {
           return log.plus(narrow, _ -> true).rows();
         }
+      }
+      Optional<Row> forgotten =
+          RadiusSession.mintedIn(task)
+              .map(token -> Row.recalled(token, start.heardAtMs()))
+              .filter(row -> RadiusSession.isOf(task, row.tokenOn(log.line())));
+      if (forgotten.isPresent()) {
+        return log.plus(forgotten.get(), _ -> true).rows();
       }
     }
     int at = own != Lists.NOWHERE ? own : Lists.indexOf(rows, row -> !row.isNamed());

@@ -80,15 +80,23 @@ public record Judge(View view, long nowMs, long doubts, boolean lostTheUpgrade) 
    */
   public boolean isHit(LineLog log, Row row) {
     Line line = log.line();
-    Marks marks = view.marks();
     long index = row.terms().index();
     if (!row.isNamed()) {
       return hitsEveryLoginUpTo(line, index);
     }
-    return row.terms().past() == Row.Past.REVOKED
-        || (fate(log, row) == Fate.REVOKED
-            && (marks.names(row.tokenOn(line))
-                || (index < marks.horizon() && retiredAt(line) > index)));
+    return row.terms().past() == Row.Past.REVOKED || isHit(row.tokenOn(line), line, index);
+  }
+
+  /** The same for a session that only its Class describes. */
+  public boolean isHit(Line line, String task) {
+    return view.marks().namesToken(RadiusSession.tokenIn(task))
+        || RadiusSession.mintedIn(task).filter(it -> isHit(it, line, it.mintIndex())).isPresent();
+  }
+
+  private boolean isHit(Minted token, Line line, long index) {
+    Marks marks = view.marks();
+    return view.names().fate(token, line, index, false) == Fate.REVOKED
+        && (marks.names(token) || (index < marks.horizon() && retiredAt(line) > index));
   }
 
   /** Whether a later mark is on the principal itself, or is an admin's on the device. */

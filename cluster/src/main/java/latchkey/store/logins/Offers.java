@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
 /** Which name a mint offers, where that depends on what the device has seen before. */
 public record Offers(EntryTable table, View view) {
   /** Counts the name as given. */
-  public LoginName nameFor(Minted token, Platform platform, long nowMs) {
+  public LoginName nameFor(Minted token, Device device, long nowMs) {
+    Platform platform = device.platform();
     String principal = token.signIn().principal();
-    RadiusHost host = platform.looksUpBeforeLogin() ? hostOf(token.device()) : null;
+    RadiusHost host = mayBeAStockSshd(device) ? hostOf(token.device()) : null;
     if (host != null && host.onlyPlain()) {
       return new LoginName(principal, 0);
     }
@@ -49,6 +50,11 @@ public record Offers(EntryTable table, View view) {
     if (device != null && device.platform().looksUpBeforeLogin()) {
       table.put(new RadiusHost(RadiusHost.lineOf(name), false), EntryTable.Shelf.NEEDED);
     }
+  }
+
+  /** Whether its record is as the manual of 0.4.0 had it, before there was {@code linux-radius}. */
+  private static boolean mayBeAStockSshd(Device device) {
+    return device.platform().looksUpBeforeLogin() && !device.requiresMessageAuthenticator();
   }
 
   private @Nullable RadiusHost hostOf(String device) {

@@ -71,6 +71,11 @@ public record Row(
     return new Row(serials, terms, Breadth.TOKEN, terms.index(), 1, true, false);
   }
 
+  /** A forgotten login, as a session that started then has described it. It gives no rights. */
+  static Row recalled(Minted token, long atMs) {
+    return of(token, new Terms(token.mintIndex(), atMs, atMs, 0, Past.NONE, "")).withUnstarted(0);
+  }
+
   /** For logins that were redeemed between these two indexes. */
   public static Row unnamed(long sinceIndex, long index, Past past) {
     return new Row(

@@ -18,7 +18,6 @@ final class NamedLines {
   private final Map<Line, NamedLine> lines = new HashMap<>();
   private final Map<SignInOn, List<Submission>> tokenMarks = new HashMap<>();
   private final Map<Pair, Long> firstRadiusLoginUs = new HashMap<>();
-  private final Map<Integer, Long> firstTacacsLoginUs = new HashMap<>();
 
   NamedLines(Cluster cluster, Marks marks, Commit commit) {
     this.cluster = cluster;
@@ -39,8 +38,6 @@ final class NamedLines {
     of(session).add(login, session.hasLoginNames() ? Long.MIN_VALUE : commit.when().toUs());
     if (session.protocol() == Session.Protocol.RADIUS) {
       firstRadiusLoginUs.merge(Pair.of(session), login.mayOpenUs(), Math::min);
-    } else {
-      firstTacacsLoginUs.merge(session.device(), login.openedUs(), Math::min);
     }
   }
 
@@ -51,43 +48,48 @@ final class NamedLines {
   /** {@code barredUs} is from when a bar of the earlier level may have ended it for good. */
   NamedShell shellOf(Session session, Login login, long barredUs) {
     var line = of(session);
-    var retirement =
-        switch (line.kind) {
-          case UNASKED ->
-              needsACurrentName(session)
-                  ? after(session, login, retiring(session))
-                  : Revocation.NONE;
-          case UNIQUE_PORT -> Revocation.NONE.orFrom(line.sharerMayBeRevokedUs(login));
-          case SHARED -> after(session, login, retiring(session));
-        };
-    long doubtUs = doubtFromUs(session, login, line.kind);
-    if (doubtUs != Times.NEVER) {
-      long markedUs = after(session, login, onThePrincipal(session)).fromUs();
-      retirement = retirement.orFrom(Math.max(doubtUs, markedUs));
-    }
+    var retirement = by(retiring(session, onThePrincipal(session)), session, login);
+    var ending =
+        isStanding(session)
+            ? by(retiring(session, onItsLoginsThere(session)), session, login)
+            : retirement;
     boolean nameInDoubt =
         line.kind == Line.Kind.SHARED
-            && (!session.hasLoginNames()
-                || (session.ignoredName() && !isStanding(session))
-                || mayPassForAStockSshd(session));
+            && (!session.hasLoginNames() || (session.ignoredName() && !isStanding(session)));
     return new NamedShell(
         cluster,
         login,
         line,
         retirement.orFrom(barredUs),
+        ending.orFrom(barredUs),
         nameInDoubt,
         keptUntilUs(session, login));
+  }
+
+  /** What these changes do to the login, along with those that end it whatever its name. */
+  private Revocation by(Stream<Submission> changes, Session session, Login login) {
+    var line = of(session);
+    var ending =
+        switch (line.kind) {
+          case UNASKED ->
+              needsACurrentName(session) ? after(session, login, changes) : Revocation.NONE;
+          case UNIQUE_PORT -> Revocation.NONE.orFrom(line.sharerMayBeRevokedUs(login));
+          case SHARED -> after(session, login, changes);
+        };
+    long doubtUs = doubtFromUs(session, login, line.kind);
+    return doubtUs == Times.NEVER
+        ? ending
+        : ending.orFrom(Math.max(doubtUs, after(session, login, onThePrincipal(session)).fromUs()));
   }
 
   void clear() {
     lines.clear();
     tokenMarks.clear();
     firstRadiusLoginUs.clear();
-    firstTacacsLoginUs.clear();
   }
 
   /** The changes that retire the session's name, if they follow its mint. */
-  private Stream<Submission> retiring(Session session) {
+  private Stream<Submission> retiring(Session session, Stream<Submission> ifStanding) {
     if (!session.hasLoginNames()) {
       return Stream.empty();
     }
@@ -95,7 +97,7 @@ final class NamedLines {
     return Stream.concat(
         marks.revoking(Mark.Subject.DEVICE, device),
         isStanding(session)
-            ? onThePrincipal(session)
+            ? ifStanding
             : tokenMarks.getOrDefault(signInOn(session), List.of()).stream());
   }
 
@@ -119,16 +121,13 @@ final class NamedLines {
         && (session.ignoredName() || platform.equals("linux") || platform.equals("nxos"));
   }
 
-  /** A Linux host that has had only RADIUS logins is offered the plain name, even a retired one. */
-  private boolean mayPassForAStockSshd(Session session) {
-    var mint = Span.of(session.mints().getLast());
-    return platformOf(session).equals("linux")
-        && isPlain(session)
-        && !session.user().equals(session.standingName())
-        && firstTacacsLoginUs.getOrDefault(session.device(), Times.NEVER) >= mint.fromUs()
-        && firstRadiusLoginUs.entrySet().stream()
-            .anyMatch(
-                it -> it.getKey().device() == session.device() && it.getValue() <= mint.toUs());
+  /** A mark on a token for another device retires the standing name, and ends no shell here. */
+  private Stream<Submission> onItsLoginsThere(Session session) {
+    return Stream.concat(
+        cluster.restores.stream(),
+        marks.onAnyLoginOf(
+            cluster.run.principals().get(session.principal()).name(),
+            cluster.run.devices().get(session.device()).name()));
   }
 
   private Stream<Submission> onThePrincipal(Session session) {

@@ -3,7 +3,8 @@ package latchkey.drill.check;
 /**
  * A shell from feature level 5 on. No accounting record ends it, since its connection may stay.
  *
- * @param retirement the marks on other credentials that may end it, or surely do
+ * @param retirement the marks on other credentials that may retire its name, or surely do
+ * @param ending those among them that also end a shell which is open already
  * @param nameInDoubt whether its token may be refused under its name with no mark at all
  * @param keptUntilUs until when the store must remember its login
  */
@@ -12,6 +13,7 @@ record NamedShell(
     Login login,
     NamedLine line,
     Revocation retirement,
+    Revocation ending,
     boolean nameInDoubt,
     long keptUntilUs)
     implements Shell {
@@ -30,12 +32,19 @@ record NamedShell(
   @Override
   public Duty barDuty(Request request) {
     return line.byRevokedLogins(request, cluster)
-        .and(byName(request, nameInDoubt && request.need() == Need.RECEIPT));
+        .and(
+            request.need() == Need.RECEIPT
+                ? byName(request, nameInDoubt)
+                : by(ending, request, false));
   }
 
   @Override
   public Duty lookUpDuty(Request request) {
-    return byName(request, nameInDoubt || login.revocation().mayApply(request.when()));
+    boolean inDoubt = nameInDoubt || login.revocation().mayApply(request.when());
+    // A retired name is still looked up for the shells that go on under it.
+    return retirement.mayApply(request.when()) && mayHaveLiveLogin(request)
+        ? by(ending, request, true)
+        : byName(request, inDoubt);
   }
 
   @Override
@@ -46,7 +55,7 @@ record NamedShell(
 
   @Override
   public boolean mayBeBarredByOther(Span when) {
-    return retirement.mayApply(when);
+    return (speaksForItsLogin(when) ? ending : retirement).mayApply(when);
   }
 
   @Override
@@ -65,10 +74,14 @@ record NamedShell(
   }
 
   private Duty byName(Request request, boolean inDoubt) {
-    if (cluster.deadlineUs(request, retirement.savedUs()) < request.when().fromUs()) {
+    return by(retirement, request, inDoubt);
+  }
+
+  private Duty by(Revocation marks, Request request, boolean inDoubt) {
+    if (cluster.deadlineUs(request, marks.savedUs()) < request.when().fromUs()) {
       return RETIRED;
     }
-    return inDoubt || retirement.mayApply(request.when())
+    return inDoubt || marks.mayApply(request.when())
         ? new Duty.Either(Cause.BAR)
         : new Duty.Permit();
   }

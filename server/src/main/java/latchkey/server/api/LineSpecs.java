@@ -7,6 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import latchkey.api.LineSpec;
 import latchkey.feed.View;
+import latchkey.model.Abbreviations;
 import latchkey.model.Estate;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
@@ -79,7 +80,9 @@ final class LineSpecs {
   private static String spelt(Line line, View view) {
     Place place = view.estate().lastPlaceOf(line.device());
     LoginName name = line.loginName();
-    return place == null ? name.text() : name.textOn(place.platform(), view.level());
+    return place == null
+        ? name.text()
+        : Abbreviations.shown(name, place.platform(), view.estate(), view.level());
   }
 
   private static LoginName nameOf(LineSpec spec) {

@@ -6,6 +6,7 @@ import java.security.MessageDigest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import latchkey.model.Abbreviations;
 import latchkey.model.Device;
 import latchkey.model.LoginName;
 import latchkey.model.PlatformProfile;
@@ -99,7 +100,8 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
     var free = new LoginName(asker.line().user(), redemption.freeNumber());
     return refusal.message()
         + " Log in as "
-        + free.textOn(device.platform(), broker.view().level());
+        + Abbreviations.shown(
+            free, device.platform(), broker.view().estate(), broker.view().level());
   }
 
   /**

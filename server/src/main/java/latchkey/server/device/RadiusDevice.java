@@ -104,7 +104,7 @@ final class RadiusDevice extends KnownDevice implements Client {
                 device.takesDisconnects());
     var attributes = new ArrayList<>(acceptance.attributes());
     if (acceptance.withClass()) {
-      attributes.add(Attribute.text(Attribute.CLASS, login.tokenId()));
+      attributes.add(Attribute.text(Attribute.CLASS, login.tokenId() + login.origin()));
     }
     return Reply.accept(attributes);
   }

@@ -31,7 +31,6 @@ import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
 import latchkey.store.shells.ShellListing.UnnamedRow;
 import latchkey.store.shells.Whereabouts;
-import latchkey.testing.KnownIssue;
 import latchkey.wire.Bytes;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,14 +92,6 @@ class LedgerTest {
     assertThat(pass(NAK)).isEmpty();
     unnamed.set(0, coarse(true));
     assertThat(runFor(10_000, ENDED_LINE)).containsExactly("box ");
-  }
-
-  @Test
-  @KnownIssue
-  void itGetsOneBesideAGoodLoginOfItsUserToo() {
-    unnamed.add(coarse(false));
-
-    assertThat(runFor(100, SILENCE)).isNotEmpty();
   }
 
   @Test

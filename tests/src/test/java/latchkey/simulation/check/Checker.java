@@ -55,7 +55,7 @@ public final class Checker {
     history.changes.forEach(
         change -> change.attempts.forEach(attempt -> judge.servedInPeace(attempt, change)));
     new CommandCheck(judge, names, lines).checkHistory();
-    new NameCheck(judge, names).checkHistory();
+    new NameCheck(judge, names, lines).checkHistory();
     new RedemptionCheck(judge, history, revocations, names, lines, world.tally()).checkHistory();
     new SignInCheck(judge, history, revocations, world.tally()).checkHistory();
   }

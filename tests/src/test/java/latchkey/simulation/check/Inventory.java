@@ -106,6 +106,16 @@ final class Inventory {
     return stepsIn(span).anyMatch(step -> step.ends(name));
   }
 
+  /** Whether this record, or which addresses it answers for, has changed up to this index. */
+  boolean hasBeenEdited(String name, long index) {
+    return stepsIn(new Span(0, index))
+        .anyMatch(
+            step ->
+                !Objects.equals(step.before.records.get(name), step.after.records.get(name))
+                    || addresses.stream()
+                        .anyMatch(it -> step.passesOn(it) && step.after.nameAt(it).equals(name)));
+  }
+
   /** Whether an address within this record's has been in two regions up to this index. */
   boolean changesRegion(String name, long index) {
     var span = new Span(0, index);

@@ -64,7 +64,7 @@ final class Lines {
         && !revocations.surelyKill(mint, index)
         && !revocations.surelyLogOut(mint.signIn(), index)
         && !inventory.ends(mint.device().name(), new Span(judge.views(mint.attempt()).to(), index))
-        && !names.isSurelyRetired(login, new Span(judge.redemptionViews(login).to(), index));
+        && !names.isSurelyEnded(login, new Span(judge.redemptionViews(login).to(), index));
   }
 
   /** Until then it has neither expired nor logged out. */
@@ -86,7 +86,7 @@ final class Lines {
   boolean mayBeRevoked(Login login, Attempt<?> request) {
     Span now = judge.views(request);
     return revocations.mayKill(login.mint(), request.endedMs())
-        || names.mayBeRetired(login, judge.redemptionViews(login).through(now))
+        || names.mayBeEnded(login, judge.redemptionViews(login).through(now))
         || mayLoseItsPort(login, request)
         || judge.upgrade().mayEnd(login, now, request.endedMs());
   }

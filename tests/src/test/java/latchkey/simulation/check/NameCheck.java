@@ -27,12 +27,14 @@ final class NameCheck {
 
   private final Judge judge;
   private final Names names;
+  private final Lines lines;
   private final Retirements retirements;
   private final Tally tally;
   private final Map<String, Owner> owners = new HashMap<>();
   private final Map<Owner, History.Mint> lastMints = new HashMap<>();
 
-  NameCheck(Judge judge, Names names) {
+  NameCheck(Judge judge, Names names, Lines lines) {
+    this.lines = lines;
     this.judge = judge;
     this.names = names;
     retirements = judge.retirements();
@@ -124,7 +126,9 @@ final class NameCheck {
       return;
     }
     if (isSurelyRetired(login, views)) {
-      judge.denied(A_RETIRED_NAME_IS_REFUSED, lookUp, login);
+      if (lines.beside(login, lookUp).noneMatch(it -> lines.mayBeLive(it, lookUp, views.from()))) {
+        judge.denied(A_RETIRED_NAME_IS_REFUSED, lookUp, login);
+      }
     } else if (!lookUp.outcome().isYes()) {
       boolean cause =
           switch (lookUp.outcome()) {

@@ -108,6 +108,20 @@ final class Names {
         : (isSurelyASignInName(login) && retirements.surelyRetireTheSignInName(login.mint(), span));
   }
 
+  /** Whether a retirement between these views may have ended the login, which was open by then. */
+  boolean mayBeEnded(Login login, Span span) {
+    String device = login.mint().device().name();
+    return mayBeRetired(login, span)
+        && (!retirements.surelySpareStandingShells(login.principal(), device, span)
+            || judge.inventory().hasBeenEdited(device, span.to()));
+  }
+
+  boolean isSurelyEnded(Login login, Span span) {
+    return isSurelyRetired(login, span)
+        && retirements.surelyEndStandingShells(
+            login.principal(), login.mint().device().name(), span);
+  }
+
   /** A mint that failed may have counted too, if it had time to reach the shard. */
   private boolean mayBeOverTheLimit(History.Mint mint) {
     return history.mints.stream()

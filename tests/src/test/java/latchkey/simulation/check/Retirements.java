@@ -16,8 +16,13 @@ final class Retirements {
    * A principal's or a device's names are retired at this index.
    *
    * @param sure false for an inheritance, and for a mark from before the upgrade
+   * @param tokensDevice empty unless the mark is on a token
    */
-  private record Retirement(Subject owner, long index, boolean sure) {}
+  private record Retirement(Subject owner, long index, boolean sure, String tokensDevice) {
+    boolean mayHitLoginsOn(String device) {
+      return tokensDevice.isEmpty() || tokensDevice.equals(device);
+    }
+  }
 
   private final List<Retirement> all = new ArrayList<>();
 
@@ -36,7 +41,13 @@ final class Retirements {
     this.revocations = revocations;
     closes = history.closes.stream().filter(Close::isSaved).toList();
     revocations.forEach(
-        (subject, index) -> all.add(new Retirement(ownerOf(subject), index, index > commitIndex)));
+        (subject, index) ->
+            all.add(
+                new Retirement(
+                    ownerOf(subject),
+                    index,
+                    index > commitIndex,
+                    subject.kind() == Subject.Kind.TOKEN ? subject.device() : "")));
     inventory.steps().forEach(this::passOn);
   }
 
@@ -53,6 +64,18 @@ final class Retirements {
   /** Whether a mark came after the first of these views, and up to the last. */
   boolean surelyRetireTheStandingName(String principal, String device, Span span) {
     return of(principal, device).anyMatch(it -> it.sure && span.crosses(it.index));
+  }
+
+  /** The same, for a mark that ends the shells under that name too. */
+  boolean surelyEndStandingShells(String principal, String device, Span span) {
+    return of(principal, device)
+        .anyMatch(it -> it.sure && span.crosses(it.index) && it.mayHitLoginsOn(device));
+  }
+
+  /** Whether all that came between these views is marks on tokens for other devices. */
+  boolean surelySpareStandingShells(String principal, String device, Span span) {
+    return of(principal, device)
+        .noneMatch(it -> span.crosses(it.index) && it.mayHitLoginsOn(device));
   }
 
   /** Whether the name of this mint's sign-in on its device may differ between these views. */
@@ -113,7 +136,7 @@ final class Retirements {
     for (Retirement earlier : all) {
       if (earlier.owner.kind() == Subject.Kind.DEVICE && earlier.index <= step.index()) {
         for (String name : heirsOf(earlier, step)) {
-          var inherited = new Retirement(Subject.device(name), step.index(), false);
+          var inherited = new Retirement(Subject.device(name), step.index(), false, "");
           heirs.add(inherited);
           if (isOpen(earlier, step.index())) {
             open.add(inherited);
