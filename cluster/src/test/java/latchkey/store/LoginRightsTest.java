@@ -266,7 +266,9 @@ class LoginRightsTest {
   }
 
   @Test
-  void aLinuxHostIsOfferedThePlainNameWhileItsLoginsComeOverRadius() { shard.requireMessageAuthenticator = false; shard.put("host", "192.0.2.3", Platform.LINUX);
+  void aLinuxHostIsOfferedThePlainNameWhileItsLoginsComeOverRadius() {
+    shard.requireMessageAuthenticator = false;
+    shard.put("host", "192.0.2.3", Platform.LINUX);
     shard.revoke(Subject.principal("alice"));
     assertThat(shard.mint("alice", host).given).isNotZero();
 

@@ -11,7 +11,6 @@ import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Population.BACKUP;
 import static latchkey.simulation.world.Population.DEPLOY;
-import static latchkey.simulation.world.Population.ROUTER;
 import static latchkey.simulation.world.Population.SWITCH;
 import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
@@ -69,7 +68,8 @@ class LoginNamesTest {
     var west = world.region(WEST);
     var shells = new ArrayList<Shell>();
     for (int marks = 0; marks < 2; marks++) {
-      shells.add(west.logIn(BACKUP, HOST)); assertThat(west.revoke(west.signIn(BACKUP).signIn().subject())).isEqualTo(SAVED);
+      shells.add(west.logIn(BACKUP, HOST));
+      assertThat(west.revoke(west.signIn(BACKUP).signIn().subject())).isEqualTo(SAVED);
     }
     assertThat(shells.stream().map(Shell::stop)).containsOnly(DONE);
     Box box = world.history().box(HOST);
@@ -90,7 +90,8 @@ class LoginNamesTest {
   void aCloseBringsThePlainNameBackBesideTheTaggedOneAndRevivesNoLogin(long seed) {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);
-    Shell retired = west.logIn(BACKUP, HOST); assertThat(west.revoke(west.signIn(BACKUP).signIn().subject())).isEqualTo(SAVED);
+    Shell retired = west.logIn(BACKUP, HOST);
+    assertThat(west.revoke(west.signIn(BACKUP).signIn().subject())).isEqualTo(SAVED);
     Shell tagged = west.logIn(BACKUP, HOST);
     world.runFor(ofSeconds(2));
 

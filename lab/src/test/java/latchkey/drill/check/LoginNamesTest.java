@@ -90,10 +90,11 @@ class LoginNamesTest {
     assertThat(drill.violations()).containsExactly(WRONG_DENIAL, WRONG_DENIAL);
 
     drill.revoke(TOKEN, ELSEWHERE, 5);
- assertThat(drill.violations()).as("the command").containsExactly(WRONG_DENIAL);
- drill.revoke(SIGN_IN, "sign-in:unknown:backup", 6); assertThat(drill.violations()).isEmpty();
+    assertThat(drill.violations()).as("the command").containsExactly(WRONG_DENIAL);
+    drill.revoke(SIGN_IN, "sign-in:unknown:backup", 6);
+    assertThat(drill.violations()).isEmpty();
 
- shell.command(22, YES).send(LOOK_UP, 0, 23, WEST_0, YES);
+    shell.command(22, YES).send(LOOK_UP, 0, 23, WEST_0, YES);
     assertThat(drill.violations()).containsExactly(WRONG_PERMIT, WRONG_PERMIT);
   }
 
@@ -134,7 +135,6 @@ class LoginNamesTest {
         .standing(TAGGED)
         .token(LINUX, 10)
         .send(REDEEM, 0, 10, WEST_0, NO);
-    
 
     assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
   }
