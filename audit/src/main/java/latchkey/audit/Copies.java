@@ -197,7 +197,9 @@ public final class Copies {
   }
 
   boolean mayLackTheNewest() {
-    return loop.monotonicMs() - startedMs < YOUTH_MS || stragglers.awaitsAServer();
+    return loop.monotonicMs() - startedMs < YOUTH_MS
+        || stragglers.awaitsAServer()
+        || stragglers.awaitsOldFiles();
   }
 
   void hear(String server, Unshared unshared) {
@@ -235,6 +237,9 @@ public final class Copies {
   private void round() {
     resting = false;
     roundBeganMs = loop.monotonicMs();
+    if (!withMembers()) {
+      stragglers.makesNoCopies();
+    }
     own.stock()
         .thenComposeAsync(
             stock -> poll(stock.orElse(null)).thenCompose(_ -> look(stock.orElse(null))), loop)

@@ -26,7 +26,11 @@ final class Disclosure {
   Disclosure(String server, OwnDisk own, Members members) {
     this.own = own;
     this.members = members;
-    unread = Ranges.of(server, "unread", 1, 2);
+    unread = unreadOf(server);
+  }
+
+  static Ranges unreadOf(String server) {
+    return Ranges.of(server, "unread", 1, 2);
   }
 
   /** For any thread. */

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import latchkey.audit.Members.Member;
 import latchkey.runtime.Loop;
@@ -51,6 +52,13 @@ final class Stragglers {
   private final Map<Loss, Long> lostAtMs = new HashMap<>();
   private final Set<Loss> logged = new HashSet<>();
   private volatile boolean awaitsAServer;
+
+  /** Servers that are new to this member, whose old files may be on no member yet. */
+  private final Set<String> newcomers = ConcurrentHashMap.newKeySet();
+
+  /** When this member last saw that the cluster makes no copies, and so no server speaks. */
+  private volatile long uncopiedAtMs = Long.MIN_VALUE / 2;
+
   private Ranges held = Ranges.NONE;
 
   Stragglers(Loop loop, Members members, Writers writers) {
@@ -62,7 +70,9 @@ final class Stragglers {
   }
 
   void hear(String server, Unshared unshared) {
-    writers.heard().add(server);
+    if (writers.heard().add(server)) {
+      newcomers.add(server);
+    }
     writers.unfinished().add(server);
     Deque<Heard> heard = servers.computeIfAbsent(server, _ -> new ArrayDeque<>());
     heard.add(new Heard(loop.monotonicMs(), unshared));
@@ -87,6 +97,15 @@ final class Stragglers {
   /** For any thread. Whether a server may have acknowledged records that no member has now. */
   boolean awaitsAServer() {
     return awaitsAServer;
+  }
+
+  void makesNoCopies() {
+    uncopiedAtMs = loop.monotonicMs();
+  }
+
+  /** For any thread. Whether a server may have files from before members kept its records. */
+  boolean awaitsOldFiles() {
+    return loop.monotonicMs() - uncopiedAtMs < GONE_MS || !newcomers.isEmpty();
   }
 
   /** See {@link Members.Listener#answered}. */
@@ -164,6 +183,7 @@ final class Stragglers {
 
   private void settleLosses() {
     recall();
+    newcomers.removeIf(this::hasNothingOld);
     lostAtMs.entrySet().removeIf(it -> isMadeGood(it.getKey(), it.getValue()));
     awaitsAServer = !lostAtMs.isEmpty();
     logged.retainAll(lostAtMs.keySet());
@@ -178,6 +198,15 @@ final class Stragglers {
         });
   }
 
+  /** One that went before it had read its files never named any, and is not waited for. */
+  private boolean hasNothingOld(String server) {
+    Deque<Heard> heard = requireNonNull(servers.get(server));
+    Heard last = heard.getLast();
+    return heard.stream().anyMatch(it -> isHeld(it, List.of()))
+        || (loop.monotonicMs() - last.atMs() > GONE_MS
+            && last.unshared().records().containsAll(Disclosure.unreadOf(server)));
+  }
+
   private boolean isMadeGood(Loss loss, long atMs) {
     Deque<Heard> heard = requireNonNull(servers.get(loss.server()));
     Unshared last = heard.getLast().unshared();
@@ -190,6 +219,7 @@ final class Stragglers {
     settleLosses();
     long beganMs = loop.monotonicMs() - doubt.ageMs();
     return !awaitsAServer
+        && !awaitsOldFiles()
         && servers.values().stream()
             .allMatch(
                 heard ->

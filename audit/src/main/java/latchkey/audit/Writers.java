@@ -47,6 +47,12 @@ public final class Writers {
     forgetSendersOf(noted.minus(held));
   }
 
+  /** Call it at a start that cannot tell a loss of power from a disk that went back a moment. */
+  public synchronized void mayHaveGoneBack() {
+    heard.removeAll(unfinished);
+    losses++;
+  }
+
   /** These records from that process have been synced. */
   void took(String sender, Ranges records) {
     List<Ranges.Range> own = records.ofServer(sender).list();

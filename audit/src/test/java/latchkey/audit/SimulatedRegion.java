@@ -224,7 +224,8 @@ final class SimulatedRegion {
      * Saves its notes, as a member does twice a second, and is killed before it does so again. It
      * comes back with its files of records cut to the lengths that they had then.
      *
-     * @param keepsNotes whether it still has those that it wrote before each later answer
+     * @param keepsNotes whether it still has those that it wrote before each later answer. A reboot
+     *     loses them
      */
     void restartWithoutWhatItTakesDuring(boolean keepsNotes, Runnable moment) {
       var noted = new ArrayList<>(List.of(written.newest()));
@@ -242,6 +243,9 @@ final class SimulatedRegion {
       saved.recall(Ranges.union(noted), held);
       saved.heard().addAll(written.heard());
       saved.unfinished().addAll(written.unfinished());
+      if (!keepsNotes) {
+        saved.mayHaveGoneBack();
+      }
       written = saved;
       held = heldThen;
       disk.values().removeIf(record -> !held.contains(record));

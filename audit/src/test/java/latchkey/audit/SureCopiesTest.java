@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import latchkey.audit.SimulatedRegion.Host;
-import latchkey.testing.KnownIssue;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
@@ -227,9 +226,28 @@ class SureCopiesTest {
 
   /** The members then hold what they would if the server had stopped that much sooner. */
   @Test
-  @KnownIssue
   void andIfItsNotesGoBackWithThatFile() {
     assertWholeOrNamedAfterTheLossOfAnEnd(false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void justAfterCopiesBeginASearchHasTheOldFilesOrNamesTheRegion(long seed) {
+    region = new SimulatedRegion(seed, Map.of());
+    region.level = Level.FIRST;
+    region.load(8000);
+    region.refusesAtOnce = true;
+    region.readLimit = 10;
+    region.members.forEach(member -> member.syncMs = seed % 2 == 0 ? 2 : 150);
+    region.level = Level.NEWEST;
+    region.scheduler.runFor(seed % 3 * 1500);
+
+    ClusterSearch.Answer answer = region.searchAll(region.server);
+    if (!answer.unanswered().contains("west")) {
+      assertThat(region.acknowledged).isSubsetOf(Stored.parseAll(answer.found().lines()));
+    }
+    region.scheduler.runFor(60_000);
+    assertWhole(region.server);
   }
 
   private void assertWholeOrNamedAfterTheLossOfAnEnd(boolean keepsNotes) {

@@ -137,6 +137,9 @@ public enum Feature {
    */
   DATED_SPENDS(5),
 
+  /** A store member notes its newest audit records in memory, where no restore reaches them. */
+  NOTES_IN_MEMORY(5),
+
   /** A second lock on a subject stands beside the first, and each is released on its own. */
   SEPARATE_LOCKS(5),
 

@@ -175,7 +175,9 @@ final class ChangeOptions {
           case LOCAL ->
               "Locked in %s only. This is a local lock, which its servers enforce. It becomes an ordinary lock once the region reaches the directory, if you still have the right."
                   .formatted(reply.region());
-          case CHECKED -> "This was a dry run. Nothing was changed.";
+          case CHECKED ->
+              "This was a dry run. Nothing was changed."
+                  + (reply.detail() == null ? "" : " " + reply.detail());
           case REFUSED -> "Refused: " + reply.detail();
           case UNKNOWN ->
               "Unknown: %s%nRun the same command again with --retry %s"

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 import latchkey.model.Digest;
+import latchkey.model.LostHistory;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.SignIn;
@@ -93,6 +94,14 @@ final class Answers {
       }
     }
     return counts;
+  }
+
+  /** The {@link LostHistory#printOf prints} of the changes that were saved after this index. */
+  long[] printsAfter(long index) {
+    return answers.keySet().stream()
+        .filter(id -> savedAt(id) > index)
+        .mapToLong(id -> LostHistory.printOf(id, savedAt(id)))
+        .toArray();
   }
 
   void forgetOld(long nowMs) {

@@ -137,7 +137,11 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     long basis = view().index() - unsure.length;
     lastRestore.enterEra(era, basis, view(), unsure, nowMs);
     mirror.jumpTo(
-        view().renumbered(Math.max(view().index() + 1, lastRestore.firstIndexOf(era)), basis));
+        view()
+            .renumbered(
+                Math.max(view().index() + 1, lastRestore.firstIndexOf(era)),
+                basis,
+                LastRestore.both(unsure, changes.printsAfter(basis))));
     bulks.clear();
     codes.spendAll(nowMs);
   }

@@ -99,7 +99,8 @@ final class LastRestore {
     return state
         .restore()
         .filter(restore -> index < restore.firstIndex() && (kept == 0 || index > kept))
-        .map(it -> noted == 0 || Eras.of(index) == Eras.of(it.basis()) ? it : it.from(kept));
+        .map(it -> noted == 0 || Eras.of(index) == Eras.of(it.basis()) ? it : it.from(kept))
+        .map(it -> it.alsoPassing(view.lost().passed()));
   }
 
   /** Each index is heard once, so that a late copy does not undo an admin's unlock. */

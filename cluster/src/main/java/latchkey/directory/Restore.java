@@ -141,6 +141,20 @@ public record Restore(
         second);
   }
 
+  /** With the chains that earlier overrides noted in the view. */
+  Restore alsoPassing(long[] chains) {
+    return new Restore(
+        era,
+        basis,
+        accounts,
+        grants,
+        devices,
+        LastRestore.both(tail, chains),
+        moves,
+        newest,
+        second);
+  }
+
   Restore withDevicesOf(View view) {
     return new Restore(
         era,

@@ -93,18 +93,22 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
 
   /** Starts a member, and returns what answers its links. Call it from any thread. */
   public static Service start(
-      Surroundings around, Layout.Shard shard, ReplicatedLog log, long heapBytes) {
+      Surroundings around,
+      Layout.Shard shard,
+      ReplicatedLog log,
+      long heapBytes,
+      ServerMemory servers) {
     var member = new StoreMember(around, shard, log, heapBytes);
-    around.loop().execute(member::join);
+    around.loop().execute(() -> member.join(servers));
     return member.service;
   }
 
-  private void join() {
+  private void join(ServerMemory servers) {
     Layout layout = around.layout();
     service.compareClocks(
         shard.isWitness() ? layout.directoryMembers() : layout.members(shard.witness()));
     if (shard.isWitness()) {
-      witness = new Witness(around, replica, state, progress, mintGate::backlogMs);
+      witness = new Witness(around, replica, state, progress, mintGate::backlogMs, servers);
       courier = new LockCourier(around, replica, state, this::clientOf);
     } else {
       new Follower(
@@ -149,7 +153,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.KeepRecord _ -> ownWitness && caller.kind() == Identity.Kind.DIRECTORY;
       case StoreRequest.Poll _ -> ownWitness && caller.kind() != Identity.Kind.DIRECTORY;
       case StoreRequest.Fetch _ -> shard.isWitness() && caller.kind() != Identity.Kind.DIRECTORY;
-      case StoreRequest.ListLocks _ -> shard.isWitness() && server;
+      case StoreRequest.ListLocks _, StoreRequest.ListPollers _ -> shard.isWitness() && server;
       case StoreRequest.Report _ ->
           shard.isWitness() && (server || around.layout().members(shard).contains(caller.id()));
       case StoreRequest.CountGuess _, StoreRequest.Tell _, StoreRequest.LockHere _ ->
@@ -171,7 +175,9 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     if (request instanceof StoreRequest.Report && caller.kind() == Identity.Kind.STORE) {
       return completedFuture(witness().report(caller));
     }
-    if (!replica.isLeader() && !(request instanceof StoreRequest.Fetch)) {
+    if (!replica.isLeader()
+        && !(request instanceof StoreRequest.Fetch
+            || request instanceof StoreRequest.ListPollers)) {
       return failedFuture(new NotLeaderException());
     }
     return switch (request) {
@@ -195,6 +201,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.Poll poll -> witness().poll(caller, poll);
       case StoreRequest.Fetch(Want want) -> completedFuture(witness().fetch(want));
       case StoreRequest.Report() -> replica.barrier().thenApply(_ -> witness().report(caller));
+      case StoreRequest.ListPollers() -> completedFuture(witness().pollers.known());
       case StoreRequest.LockHere lock -> lockDesk().take(lock);
       case StoreRequest.PassLocks passed ->
           atIndex(passed.markIndex(), () -> lockDesk().take(passed));

@@ -111,4 +111,8 @@ sealed interface StoreRequest {
   /** Decided only by a shard that has caught up with the sender's mark index. */
   @Since(5)
   record Account(long markIndex, StoreCommand.Account command) implements StoreRequest {}
+
+  /** Gives {@link Pollers.Known}. Any member of a witness answers. */
+  @Since(5)
+  record ListPollers() implements StoreRequest {}
 }

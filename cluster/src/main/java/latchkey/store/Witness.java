@@ -37,6 +37,7 @@ final class Witness {
   private final StoreState state;
   private final Publisher publisher;
   private final Rounds rounds;
+  final Pollers pollers;
   private final Guesses guesses = new Guesses();
   private final RegionStrain strain = new RegionStrain();
   private final LongSupplier ownBacklogMs;
@@ -59,7 +60,8 @@ final class Witness {
       Replica<StoreCommand> replica,
       StoreState state,
       Gate progress,
-      LongSupplier ownBacklogMs) {
+      LongSupplier ownBacklogMs,
+      ServerMemory memory) {
     this.ownBacklogMs = ownBacklogMs;
     this.loop = around.loop();
     this.ceilingMs = around.settings().stalenessCeiling().toMillis();
@@ -78,6 +80,7 @@ final class Witness {
             this::progressed);
     rounds.start();
     new PeersServers(around, this::inherit).start();
+    pollers = new Pollers(loop, memory, FORGET_SERVER_MS);
   }
 
   void progressed() {
@@ -104,6 +107,7 @@ final class Witness {
     if (caller.kind() == Identity.Kind.SERVER) {
       servers.put(
           caller.id(), new Polled(poll.standing(), poll.markIndex(), arrivedAtMs, caller.level()));
+      pollers.heard(caller.id());
     }
     strain.heard(caller, poll.strain(), poll.standing().serves(), arrivedAtMs);
     boolean behind = poll.markIndex() < state.mirror.index();

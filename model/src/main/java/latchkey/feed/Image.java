@@ -63,7 +63,7 @@ public final class Image {
     record Former(List<Lineage> lineages) implements Content {}
 
     @Since(4)
-    record Kept(long[] indexes) implements Content {}
+    record Kept(long[] indexes, @Since(5) long[] passed) implements Content {}
 
     @Since(4)
     record LostAddresses(List<Prefix> addresses) implements Content {}
@@ -129,7 +129,7 @@ public final class Image {
     addAll(estate.lineages().vacated().buckets(), Content.Vacated::new);
     addAll(estate.lineages().former().buckets(), Content.Former::new);
     if (view.lost().kept().length > 0) {
-      parts.add(() -> new Content.Kept(view.lost().kept()));
+      parts.add(() -> new Content.Kept(view.lost().kept(), view.lost().passed()));
     }
     cut(view.lost().addresses(), _ -> 1, RECORDS_PER_PART, Content.LostAddresses::new);
     if (Feature.LOGIN_NAMES.isOnAt(level)) {
@@ -187,7 +187,7 @@ public final class Image {
     private final List<Lineage> lineages = new ArrayList<>();
     private final List<Lineage.Origin> vacated = new ArrayList<>();
     private final List<Lineage> former = new ArrayList<>();
-    private long[] kept = {};
+    private Content.Kept kept = new Content.Kept(new long[0], new long[0]);
     private final List<Prefix> lostAddresses = new ArrayList<>();
     private Content.Horizon head = new Content.Horizon(0, Chain.UNKNOWN, List.of());
     private Content.RetiredEra era = new Content.RetiredEra(0, Retirement.NONE);
@@ -221,7 +221,7 @@ public final class Image {
         case Content.Inheritors content -> lineages.addAll(content.lineages());
         case Content.Vacated content -> vacated.addAll(content.origins());
         case Content.Former content -> former.addAll(content.lineages());
-        case Content.Kept content -> kept = content.indexes();
+        case Content.Kept content -> kept = content;
         case Content.LostAddresses content -> lostAddresses.addAll(content.addresses());
         case Content.RetiredEra content -> era = content;
         case Content.RetiredPrincipals content -> retiredPrincipals.addAll(content.retirements());
@@ -244,7 +244,7 @@ public final class Image {
           staged,
           head.chain(),
           new Growths(head.growths()),
-          LostHistory.NONE.with(lostAddresses, kept),
+          LostHistory.NONE.with(lostAddresses, kept.indexes()).withPassed(kept.passed()),
           Retirements.of(era.begunAt(), era.era(), retiredPrincipals, retiredDevices, tenures));
     }
   }

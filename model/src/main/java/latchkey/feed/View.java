@@ -116,13 +116,16 @@ public record View(
    * to this index are forgotten, so every credential from before it is dead.
    *
    * @param keptIndex this view's changes are sure to have been committed up to it
+   * @param passed see {@link LostHistory#passed}
    */
-  public View renumbered(long newIndex, long keptIndex) {
+  public View renumbered(long newIndex, long keptIndex, long... passed) {
     boolean endsAnEra = 0 < index && index < newIndex && Feature.CAUTIOUS_RESTORES.isOnAt(level);
     return new View(newIndex, level, estate, marks.withHorizon(newIndex), Map.of())
         .with(
             growths,
-            endsAnEra ? lost.with(List.of(), keptIndex) : lost,
+            endsAnEra
+                ? lost.with(List.of(), keptIndex).withPassed(hasNames() ? passed : new long[0])
+                : lost,
             hasNames() ? retirements.retiringTheEra(newIndex) : retirements);
   }
 

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * Nothing is ever dropped from it, since an old source or an old box may turn up at any time.
  */
 public final class LostHistory {
-  public static final LostHistory NONE = new LostHistory(List.of(), List.of());
+  public static final LostHistory NONE = new LostHistory(List.of(), List.of(), List.of());
 
   /** A network comes just before the addresses that it contains. */
   private static final Comparator<Prefix> ORDER =
@@ -23,10 +23,12 @@ public final class LostHistory {
           .thenComparingInt(Prefix::length);
 
   private final List<Long> kept;
+  private final List<Long> passed;
   private final List<Prefix> addresses;
   private final List<Integer> lengths;
 
-  private LostHistory(List<Long> kept, List<Prefix> addresses) {
+  private LostHistory(List<Long> kept, List<Prefix> addresses, List<Long> passed) {
+    this.passed = passed;
     this.kept = kept;
     this.addresses = addresses;
     lengths = addresses.stream().map(Prefix::length).distinct().toList();
@@ -45,10 +47,32 @@ public final class LostHistory {
   public LostHistory with(Collection<Prefix> moreAddresses, long... moreKept) {
     return new LostHistory(
         Stream.concat(kept.stream(), LongStream.of(moreKept).boxed()).distinct().sorted().toList(),
-        Stream.concat(addresses.stream(), moreAddresses.stream())
-            .distinct()
-            .sorted(ORDER)
-            .toList());
+        Stream.concat(addresses.stream(), moreAddresses.stream()).distinct().sorted(ORDER).toList(),
+        passed);
+  }
+
+  /**
+   * What overrides kept from beyond those indexes, where a number does not say which change is
+   * meant: the chains of those views, and the {@link #printOf prints} of those changes.
+   */
+  public long[] passed() {
+    return passed.stream().mapToLong(Long::longValue).toArray();
+  }
+
+  public boolean hasPassed(long chainOrPrint) {
+    return Collections.binarySearch(passed, chainOrPrint) >= 0;
+  }
+
+  public LostHistory withPassed(long[] more) {
+    return new LostHistory(
+        kept,
+        addresses,
+        Stream.concat(passed.stream(), LongStream.of(more).boxed()).distinct().sorted().toList());
+  }
+
+  /** Stands for the request with this id, as saved at this index. */
+  public static long printOf(Digest request, long index) {
+    return request.high() ^ index;
   }
 
   /** Whether one of the {@link #addresses} is this one, or a network that holds it. */
@@ -72,6 +96,7 @@ public final class LostHistory {
   public boolean equals(Object other) {
     return other instanceof LostHistory it
         && kept.equals(it.kept)
+        && passed.equals(it.passed)
         && addresses.equals(it.addresses);
   }
 

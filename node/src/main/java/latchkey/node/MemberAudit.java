@@ -80,13 +80,13 @@ final class MemberAudit {
   }
 
   /** A folder that cannot be used is logged, and stops nothing else that the member does. */
-  void holdCopies(LinkListener listener, BooleanSupplier leads) {
+  void holdCopies(LinkListener listener, Path runDir, BooleanSupplier leads) {
     Path dir = node.config.auditDir().resolve("copies");
     Channel lane = AuditLane.open(node, "audit-watch");
     Shelf shelf = node.own(new Shelf(dir, FILE_BYTES, Space.sampled()));
     Copies copies = AuditLane.copies(node, () -> timeMs, lane, lane, shelf, true);
     var holds = new Holds(dir, copies.claims());
-    var writers = new WritersFiles(dir, copies.writers());
+    var writers = new WritersFiles(dir, runDir.resolve(node.id() + ".notes"), copies.writers());
     copies
         .writers()
         .tell(
@@ -124,6 +124,9 @@ final class MemberAudit {
             try {
               holds.save(lane.loop().monotonicMs(), sure);
             } finally {
+              if (lane.has(Feature.NOTES_IN_MEMORY)) {
+                writers.noteInMemory();
+              }
               if (sure) {
                 writers.save();
               }

@@ -20,7 +20,6 @@ import latchkey.consensus.raft.MemberOptions;
 import latchkey.consensus.raft.RaftLog;
 import latchkey.consensus.raft.Timing;
 import latchkey.directory.DirectoryMember;
-import latchkey.link.Identity;
 import latchkey.link.LinkListener;
 import latchkey.link.Service;
 import latchkey.model.Account;
@@ -55,6 +54,7 @@ public final class MemberNode {
         new MemberOptions(
             node.config.cluster(), members, config.dataDir(), Timing.WAN, overrideReason),
         new PromiseInWitness(node.around),
+        null,
         (log, audit) -> {
           recordRestore(config.dataDir(), audit);
           return DirectoryMember.start(
@@ -118,8 +118,14 @@ public final class MemberNode {
         new MemberOptions(
             node.config.cluster(), members, config.dataDir(), Timing.REGION, overrideReason),
         new MemoryRecord(config.runDir(), node.config.cluster(), node.id()),
+        config.runDir(),
         (log, _) ->
-            StoreMember.start(node.around, config.shard(), log, Runtime.getRuntime().maxMemory()));
+            StoreMember.start(
+                node.around,
+                config.shard(),
+                log,
+                Runtime.getRuntime().maxMemory(),
+                new ServersFile(node.config.auditDir().resolve(".servers"))));
   }
 
   private static void run(
@@ -127,6 +133,7 @@ public final class MemberNode {
       Endpoint listen,
       MemberOptions options,
       PromiseRecord record,
+      @Nullable Path storesRunDir,
       BiFunction<ReplicatedLog, MemberAudit, Service> logic)
       throws IOException, InterruptedException {
     var audit = new MemberAudit(node);
@@ -145,8 +152,8 @@ public final class MemberNode {
                 what -> audit.record("floor_override", System.getProperty("user.name"), what)));
     listenForVouching(node, log, new Vouching(options.dataDirectory()), audit);
     audit.followTime(log::nowMs);
-    if (node.config.identity().kind() == Identity.Kind.STORE) {
-      audit.holdCopies(listener, () -> node.id().equals(log.leader()));
+    if (storesRunDir != null) {
+      audit.holdCopies(listener, storesRunDir, () -> node.id().equals(log.leader()));
       listener.carry(node.book, node::addressOf);
     }
     listener.bind(node.resolve(listen));

@@ -5,6 +5,7 @@ import latchkey.directory.Restore;
 import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
+import latchkey.model.Digest;
 import latchkey.model.LostHistory;
 
 /**
@@ -31,7 +32,9 @@ public final class Basis {
    */
   public List<String> addDenials(View source, Mirror mirror) {
     long since = keptBeside(source.index());
-    if (!isInAnEarlierEra(source.index()) || source.index() <= since) {
+    if (!isInAnEarlierEra(source.index())
+        || source.index() <= since
+        || lost.hasPassed(source.chain())) {
       return List.of();
     }
     lost = lost.with(List.of(), source.index());
@@ -51,6 +54,11 @@ public final class Basis {
     long since = keptBeside(change);
     hasUnplacedRecords |= since == 0;
     return since != 0 && change > since;
+  }
+
+  /** Whether an override kept this very change, from the end of a disk that was in doubt. */
+  boolean hasKept(Digest request, long change) {
+    return lost.hasPassed(LostHistory.printOf(request, change));
   }
 
   /** How far the changes of this index's era were kept, or 0. */

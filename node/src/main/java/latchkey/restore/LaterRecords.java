@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import latchkey.audit.Place;
 import latchkey.audit.Stored;
+import latchkey.model.Digest;
 import latchkey.server.audit.Redaction;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.type.TypeReference;
@@ -88,7 +89,16 @@ public final class LaterRecords {
   /** In the order in which they were saved. */
   List<Change> changes() {
     var changes = new ArrayList<Change>();
-    byIndex.forEach((index, records) -> changes.add(change(index, List.copyOf(records.values()))));
+    byIndex.forEach(
+        (index, records) -> {
+          var lacking =
+              records.values().stream()
+                  .filter(it -> !basis.hasKept(Digest.of(requestOf(it)), index))
+                  .toList();
+          if (!lacking.isEmpty()) {
+            changes.add(change(index, lacking));
+          }
+        });
     return changes;
   }
 

@@ -17,6 +17,7 @@ import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
+import latchkey.store.Pollers;
 import latchkey.store.RegionReport;
 import latchkey.store.StoreClient;
 import latchkey.wire.Feature;
@@ -144,11 +145,14 @@ public final class Upgrades {
                         .thenCompose(
                             report ->
                                 listed
-                                    .thenApply(all -> obstaclesAmong(report, region, all))
+                                    .thenCombine(
+                                        pollersOf(region),
+                                        (all, pollers) ->
+                                            obstaclesAmong(report, region, all, pollers))
                                     .exceptionally(
                                         _ ->
                                             List.of(
-                                                "the directory did not list the servers of "
+                                                "the directory or the witness did not list the servers of "
                                                     + region)))
                         .exceptionally(_ -> List.of("the witness of " + region + " did not answer"))
                     : completedFuture(members));
@@ -183,17 +187,26 @@ public final class Upgrades {
             });
   }
 
+  private CompletableFuture<List<String>> pollersOf(String region) {
+    return joined(Pollers.of(core.around.layout().witnessOf(region), ahead));
+  }
+
   private List<String> obstaclesAmong(
-      RegionReport report, String region, List<ListedServer> listed) {
+      RegionReport report, String region, List<ListedServer> listed, List<String> pollers) {
     var found = new ArrayList<String>();
     report
         .servers()
         .forEach(each -> found.addAll(obstacles(each.id(), !each.isSilent(), each.level())));
     var polled = report.servers().stream().map(RegionReport.Server::id).collect(toSet());
-    listed.stream()
-        .filter(it -> it.region().equals(region) && !polled.contains(it.id()))
-        .filter(it -> core.lease.timeMs() - it.seenAtMs() < RETIRED_AFTER_MS)
-        .forEach(it -> found.addAll(obstacles(it.id(), false, 0)));
+    Stream<String> enlisted =
+        listed.stream()
+            .filter(it -> it.region().equals(region))
+            .filter(it -> core.lease.timeMs() - it.seenAtMs() < RETIRED_AFTER_MS)
+            .map(ListedServer::id);
+    Stream.concat(enlisted, pollers.stream())
+        .distinct()
+        .filter(id -> !polled.contains(id))
+        .forEach(id -> found.addAll(obstacles(id, false, 0)));
     return found;
   }
 

@@ -3,7 +3,6 @@ package latchkey.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import latchkey.config.LabFile;
@@ -45,19 +44,8 @@ class OlderReleasesIT {
       assertThat(fleet.run("job-0", device, "0", "show version")).isEqualTo("yes");
       assertThat(fleet.logIn("job-0", device, "1", spent)).startsWith("no");
       assertThat(operator.run("get", "locks", "--lab", dir)).contains("principal:job-2");
-      assertThat(auditedMarks(operator)).contains("job-1", "job-2");
+      assertThat(operator.run("audit", "--event", "mark", "--lab", dir)).contains("job-1", "job-2");
     }
-  }
-
-  /** Release 0.1.0 kept no copies, and a search finds its files only once members have them. */
-  private String auditedMarks(Operator operator) throws Exception {
-    Instant deadline = Instant.now().plus(TestFleet.PATIENCE);
-    String found;
-    do {
-      found = operator.run("audit", "--event", "mark", "--lab", dir);
-    } while (!(found.contains("job-1") && found.contains("job-2"))
-        && Instant.now().isBefore(deadline));
-    return found;
   }
 
   private static List<String> everyProcess(Lab lab) {

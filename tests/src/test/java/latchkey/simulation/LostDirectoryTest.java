@@ -67,7 +67,6 @@ import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 import latchkey.tacacs.Caller;
-import latchkey.testing.KnownIssue;
 import latchkey.wire.Feature;
 
 /** All three of the directory's disks are lost, and it is restored from a backup (P1, P3, P5). */
@@ -437,8 +436,6 @@ class LostDirectoryTest {
     assertAnUnlockOutlastsAnOverrideAndARestore(seed, ofSeconds(12));
   }
 
-  /** The view has only an index for what an override kept, and the disk's end is in doubt. */
-  @KnownIssue
   @InWorlds
   void evenIfItMissedTheLastSecondsOfTheOverriddenDisk(long seed) {
     assertAnUnlockOutlastsAnOverrideAndARestore(seed, ofSeconds(1));

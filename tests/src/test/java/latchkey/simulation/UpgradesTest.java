@@ -29,7 +29,6 @@ import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Tampering;
 import latchkey.simulation.world.World;
-import latchkey.testing.KnownIssue;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
@@ -60,7 +59,6 @@ class UpgradesTest {
   }
 
   /** Below level 4 a witness's members may not tell each other of their servers. */
-  @KnownIssue
   @InWorlds
   void aLevelWaitsForAServerThatWasDownThroughARestartOfEachMember(long seed) {
     assertWaitsThroughRestarts(atTheFirstLevel(seed));
@@ -105,9 +103,7 @@ class UpgradesTest {
     assertThat(upgrade(world, ADMIN)).isEqualTo(SAVED);
   }
 
-  /** Such a server looks like a retired one. */
   @Test
-  @KnownIssue
   void andForOneThatWasDownWhileAllThreeRestartedTogether() {
     World world = atTheFirstLevel(1);
     world.servers(EAST).getLast().kill();

@@ -20,7 +20,11 @@ public final class WritersFiles {
   private static final String TAKEN = ".taken-";
   private static final String END_OF_NOTE = ";";
 
+  private static final String IN_MEMORY = ".notes-in-memory";
+
   private final Path folder;
+  private final Path memory;
+  private volatile Path notesFolder;
   private final Writers writers;
   private final NameSet heard;
   private final NameSet unfinished;
@@ -36,7 +40,12 @@ public final class WritersFiles {
 
   private volatile int turn;
 
-  public WritersFiles(Path folder, Writers writers) {
+  /**
+   * {@code memory} is a folder of this member's own that a reboot empties, and no restore fills.
+   */
+  public WritersFiles(Path folder, Path memory, Writers writers) {
+    this.memory = memory;
+    notesFolder = folder;
     this.folder = folder;
     this.writers = writers;
     heard = new NameSet(folder, ".heard-", writers.heard());
@@ -65,8 +74,14 @@ public final class WritersFiles {
   public void load(Ranges held) throws IOException {
     heard.load();
     unfinished.load();
-    try (Stream<Path> files = Files.list(folder)) {
-      oldMarks = files.filter(this::isAnOldMark).toList();
+    List<Path> remembered = oldMarksIn(Files.createDirectories(memory));
+    oldMarks = Stream.concat(oldMarksIn(folder).stream(), remembered.stream()).toList();
+
+    if (Files.exists(folder.resolve(IN_MEMORY))) {
+      noteInMemory();
+      if (remembered.isEmpty()) {
+        writers.mayHaveGoneBack();
+      }
     }
     savedNewest = readNewest();
     if (savedNewest == null || oldMarks.stream().anyMatch(WritersFiles::lacksItsSegment)) {
@@ -76,11 +91,23 @@ public final class WritersFiles {
     }
   }
 
+  /** From now on the notes outlast a disk that goes back. Call it just before a save. */
+  public void noteInMemory() throws IOException {
+    if (!notesFolder.equals(memory)) {
+      Files.write(folder.resolve(IN_MEMORY), new byte[0]);
+      oldMarks = Stream.concat(oldMarks.stream(), Stream.of(notes(turn))).toList();
+      notesFolder = memory;
+    }
+  }
+
   /** The sign of a loss goes only once its effect is saved. */
   public void save() throws IOException {
     int last = turn;
     turn = 1 - last;
     Ranges now = writers.newest();
+    if (notesFolder.equals(memory)) {
+      note(now);
+    }
     heard.save();
     unfinished.save();
     if (!now.equals(savedNewest)) {
@@ -95,7 +122,13 @@ public final class WritersFiles {
   }
 
   private Path notes(int ofTurn) {
-    return folder.resolve(ownNotes + ofTurn);
+    return notesFolder.resolve(ownNotes + ofTurn);
+  }
+
+  private List<Path> oldMarksIn(Path place) throws IOException {
+    try (Stream<Path> files = Files.list(place)) {
+      return files.filter(this::isAnOldMark).toList();
+    }
   }
 
   private boolean isAnOldMark(Path file) {

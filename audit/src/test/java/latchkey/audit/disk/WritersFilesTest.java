@@ -18,13 +18,14 @@ class WritersFilesTest {
   private static final Ranges BOTH = OF_A.plus(Ranges.of("b", "run", 1, 20));
 
   @TempDir Path folder;
+  @TempDir Path memory;
 
   @BeforeEach
   void hearTwoServers() throws IOException {
     var writers = new Writers();
     writers.heard().addAll(Set.of("a", "b"));
     writers.recall(Ranges.of("a", "run", 9, 10).plus(Ranges.of("b", "run", 19, 20)), BOTH);
-    new WritersFiles(folder, writers).save();
+    new WritersFiles(folder, memory, writers).save();
   }
 
   @Test
@@ -47,7 +48,7 @@ class WritersFilesTest {
   @Test
   void soDoesARecordThatCameAfterTheLastSave() throws IOException {
     Ranges later = Ranges.of("b", "run", 20, 23);
-    var killed = new WritersFiles(folder, new Writers());
+    var killed = new WritersFiles(folder, memory, new Writers());
     killed.note(Ranges.of("b", "run", 21, 22));
     assertThat(heardAtAStartWith(BOTH.plus(later))).containsOnly("a", "b");
 
@@ -63,7 +64,7 @@ class WritersFilesTest {
       Files.writeString(folder.resolve(".taken-x0"), whole.substring(0, cut));
       Files.writeString(folder.resolve(".taken-x1"), "\0".repeat(cut) + whole.substring(cut + 1));
       var writers = new Writers();
-      var files = new WritersFiles(folder, writers);
+      var files = new WritersFiles(folder, memory, writers);
       files.note(Ranges.of("a", "run", 50, 51));
       files.load(BOTH);
       assertThat(writers.heard()).as("at %d", cut).containsOnly("a", "b");
@@ -78,9 +79,40 @@ class WritersFilesTest {
     assertThat(heardAtAStartWith(BOTH)).isEmpty();
   }
 
+  @Test
+  void notesInMemoryShowADiskThatWentBackWithItsOwn() throws IOException {
+    byte[] before = Files.readAllBytes(folder.resolve(".newest"));
+    var writers = new Writers();
+    var files = new WritersFiles(folder, memory, writers);
+    writers.recall(Ranges.of("b", "run", 22, 23), Ranges.of("b", "run", 1, 23));
+    files.load(BOTH);
+    files.noteInMemory();
+    files.save();
+    files.save();
+    Files.write(folder.resolve(".newest"), before);
+
+    assertThat(heardAtAStartWith(BOTH)).containsOnly("a");
+  }
+
+  @Test
+  void aRebootCountsAgainstTheServersThatWereWritingAndARestartDoesNot(@TempDir Path emptied)
+      throws IOException {
+    var writers = new Writers();
+    var files = new WritersFiles(folder, memory, writers);
+    files.load(BOTH);
+    writers.unfinished().add("b");
+    files.noteInMemory();
+    files.save();
+    assertThat(heardAtAStartWith(BOTH)).containsOnly("a", "b");
+    assertThat(heardAtAStartWith(BOTH)).containsOnly("a", "b");
+
+    memory = emptied;
+    assertThat(heardAtAStartWith(BOTH)).containsOnly("a");
+  }
+
   private Set<String> heardAtAStartWith(Ranges held) throws IOException {
     var writers = new Writers();
-    var files = new WritersFiles(folder, writers);
+    var files = new WritersFiles(folder, memory, writers);
     files.load(held);
     files.save();
     return writers.heard();

@@ -304,7 +304,8 @@ final class ChangeEndpoints implements AutoCloseable {
     View view = basis.view();
     Diff diff = plan.diff();
     if (editing.dryRun()) {
-      return completedFuture(new ChangeReply(Outcome.CHECKED, null, diff, null));
+      return completedFuture(
+          new ChangeReply(Outcome.CHECKED, null, diff, RetiredNames.forecast(view, plan.edits())));
     }
     return broker
         .changes()

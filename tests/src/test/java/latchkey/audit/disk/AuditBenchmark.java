@@ -129,7 +129,11 @@ public final class AuditBenchmark {
       Channel watching = channel(member.getKey(), "audit-member-watch");
       Copies copies = copies(member.getKey(), watching, shelf);
       boolean leads = member.getKey().equals(members.lastEntry().getKey());
-      var notes = new WritersFiles(dir.resolve(member.getKey().id()), copies.writers());
+      var notes =
+          new WritersFiles(
+              dir.resolve(member.getKey().id()),
+              dir.resolve(member.getKey().id()),
+              copies.writers());
       copies.writers().tell(notes::note);
       shelf.start(new Keeping(level, notes));
       var service = new HolderService("west", shelf, copies, () -> leads, 1);

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.api.ChangesRequest;
 import latchkey.api.Json;
+import latchkey.directory.Proposal;
 import latchkey.feed.Delta;
 import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
@@ -23,10 +24,12 @@ import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.Layout;
+import latchkey.model.LostHistory;
 import latchkey.model.Mark;
 import latchkey.model.Marks;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
+import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.restore.Basis;
 import latchkey.restore.LaterRecords;
@@ -214,6 +217,42 @@ class AuditReplayTest {
     beginAnEra();
 
     assertThat(replay()).anyMatch(note -> note.startsWith(ALICE.id() + " is locked"));
+  }
+
+  @Test
+  void aChangeThatAnOverrideKeptIsKnownByItsRequestAndNotByItsNumber() {
+    record(
+        "mark",
+        "kind",
+        "lock",
+        "subject",
+        ALICE.id(),
+        "index",
+        "99",
+        "sign_in",
+        "sign-in:1:root",
+        "request_id",
+        "kept");
+    long print =
+        LostHistory.printOf(Proposal.Origin.idOf(new SignIn("root", 1, 0, 0, 0), "kept"), 99);
+    restored.jumpTo(restored.view().renumbered(Eras.firstIndexOf(7), restored.index(), print));
+    assertThat(replay()).isEmpty();
+    assertThat(locked()).isEmpty();
+
+    record(
+        "mark",
+        "kind",
+        "lock",
+        "subject",
+        ALICE.id(),
+        "index",
+        "99",
+        "sign_in",
+        "sign-in:1:root",
+        "request_id",
+        "lost");
+    replay();
+    assertThat(locked()).containsExactly(ALICE);
   }
 
   private void beginAnEra() {

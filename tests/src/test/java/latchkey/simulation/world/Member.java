@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import latchkey.consensus.MemberStatus;
@@ -28,11 +29,27 @@ import latchkey.simulation.log.Group;
 import latchkey.simulation.log.MemberDisk;
 import latchkey.simulation.log.RaftModel;
 import latchkey.store.PromiseInWitness;
+import latchkey.store.ServerMemory;
 import latchkey.store.StoreMember;
 import latchkey.wire.Level;
 
 /** A real directory or store member, on the model of a log. */
 public final class Member extends Node {
+  private final ServerMemory servers =
+      new ServerMemory() {
+        private Map<String, Long> noted = Map.of();
+
+        @Override
+        public Map<String, Long> recall() {
+          return noted;
+        }
+
+        @Override
+        public void note(Map<String, Long> polledAtMs) {
+          noted = polledAtMs;
+        }
+      };
+
   private final Group group;
 
   /** Null in the directory. */
@@ -77,7 +94,7 @@ public final class Member extends Node {
                   rescueKeys.add(key);
                   return CompletableFuture.completedFuture("its disk");
                 })
-            : StoreMember.start(around, shard, log, heapBytes);
+            : StoreMember.start(around, shard, log, heapBytes, servers);
     process().serve(service);
     var asServer = new Identity("probe", Identity.Kind.SERVER, region().label(), Level.NEWEST);
     Link direct = (_, _, request, _) -> service.handle(asServer, request);

@@ -1,0 +1,12 @@
+package latchkey.store;
+
+import java.util.Map;
+
+/** Where a witness's member keeps the servers that have polled it, from one start to the next. */
+public interface ServerMemory {
+  /** Each one's id, and the wall time of its last poll. */
+  Map<String, Long> recall();
+
+  /** Replaces them, and does not wait for a disk. */
+  void note(Map<String, Long> polledAtMs);
+}
