@@ -1,5 +1,7 @@
 package latchkey.consensus;
 
+import static java.util.function.Predicate.not;
+
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,7 +11,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import latchkey.link.Lane;
 import latchkey.link.Link;
-import latchkey.link.LinkException;
 import latchkey.link.Upkeep;
 import latchkey.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class Detours implements Link {
   private static final long PROBE_TIMEOUT_MS = 1000;
   private static final long PERIOD_MS = 50;
   private static final long READY_PERIOD_MS = 10_000;
+  private static final long IDLE_READY_PERIOD_MS = 60_000;
   private static final int ANSWERS_OF_A_BUSY_WAY = 5;
   private static final long NEVER = Long.MAX_VALUE;
   private static final Logger LOG = LoggerFactory.getLogger(Detours.class);
@@ -81,6 +83,19 @@ public final class Detours implements Link {
     return link.upkeep();
   }
 
+  /** Others lie behind a link that is lost, and any of them may lead next. */
+  private void checkDirectWays() {
+    for (Way way : ways.values()) {
+      if (way.through == null && way.pending.isEmpty()) {
+        var _ = way.call(Lane.LIVE, description(), READY_PERIOD_MS);
+      }
+    }
+  }
+
+  private byte[] description() {
+    return Call.CODEC.encode(new Call.Describe(), level.get());
+  }
+
   /** The way to one process. */
   private final class Way {
     final String target;
@@ -103,7 +118,14 @@ public final class Detours implements Link {
 
     long countedSinceMs = Long.MIN_VALUE / 2;
     int answers;
+
+    /** Not at once, since a process that has just started has better uses for its CPU. */
+    long readyAgainAtMs = loop.monotonicMs() + READY_PERIOD_MS;
+
     boolean watching;
+
+    /** Whether a carrier was left since the last answer. */
+    boolean left;
 
     Way(String target) {
       this.target = target;
@@ -114,7 +136,9 @@ public final class Detours implements Link {
       long number = calls++;
       pending.put(number, result);
       silentSinceMs = Math.min(silentSinceMs, loop.monotonicMs());
-      send(through, lane, request, timeoutMs)
+      String peer = through;
+      long endMs = loop.monotonicMs() + timeoutMs;
+      send(peer, lane, request, timeoutMs)
           .whenComplete(
               (reply, failure) -> {
                 pending.remove(number);
@@ -123,6 +147,9 @@ public final class Detours implements Link {
                   keepABypassReady();
                   result.complete(reply);
                 } else {
+                  if (peer != null && peer.equals(through) && loop.monotonicMs() < endMs) {
+                    leave(peer);
+                  }
                   result.completeExceptionally(failure);
                 }
               });
@@ -136,19 +163,31 @@ public final class Detours implements Link {
           : bypass.call(peer, target, lane, call, timeoutMs);
     }
 
-    /** The requests that are out when a link fails have no time for two handshakes. */
+    /** Its connection has closed, so the next calls need not wait for a silence. */
+    void leave(String peer) {
+      if (bypass.isSlowToOpen() && !left) {
+        left = true;
+        through =
+            bypass.toTry(target, 0).stream().filter(not(peer::equals)).findFirst().orElse(peer);
+      }
+    }
+
+    /** The requests that are out when a link or a carrier fails have no time for two handshakes. */
     void keepABypassReady() {
       if (loop.monotonicMs() - countedSinceMs >= READY_PERIOD_MS) {
         countedSinceMs = loop.monotonicMs();
         answers = 0;
       }
-      if (++answers == ANSWERS_OF_A_BUSY_WAY && through == null && bypass.isSlowToOpen()) {
+      boolean due = ++answers == ANSWERS_OF_A_BUSY_WAY || loop.monotonicMs() >= readyAgainAtMs;
+      if (due && bypass.isSlowToOpen()) {
+        readyAgainAtMs = loop.monotonicMs() + IDLE_READY_PERIOD_MS;
         bypass.toTry(target, 0).forEach(this::describe);
       }
     }
 
     void heard() {
       looks = 0;
+      left = false;
       silentSinceMs = pending.isEmpty() ? NEVER : loop.monotonicMs();
     }
 
@@ -193,8 +232,7 @@ public final class Detours implements Link {
     }
 
     CompletableFuture<?> describe(@Nullable String peer) {
-      byte[] call = Call.CODEC.encode(new Call.Describe(), level.get());
-      return send(peer, Lane.LIVE, call, PROBE_TIMEOUT_MS);
+      return send(peer, Lane.LIVE, description(), PROBE_TIMEOUT_MS);
     }
 
     void answeredThrough(String peer, long askedAtMs) {
@@ -213,7 +251,11 @@ public final class Detours implements Link {
     void take(@Nullable String peer) {
       List<CompletableFuture<byte[]>> stranded = List.of();
       if (!Objects.equals(peer, through)) {
+        boolean lostALink = through == null && bypass.isSlowToOpen();
         through = peer;
+        if (lostALink) {
+          checkDirectWays();
+        }
         if (isSilent()) {
           stranded = List.copyOf(pending.values());
           pending.clear();
@@ -224,7 +266,7 @@ public final class Detours implements Link {
             peer == null ? "directly" : "through " + peer);
       }
       heard();
-      var why = new LinkException(target + ": the way to it fell silent");
+      var why = new WayChanged(target);
       stranded.forEach(call -> call.completeExceptionally(why));
     }
   }

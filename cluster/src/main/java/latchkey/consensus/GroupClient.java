@@ -349,6 +349,11 @@ public final class GroupClient<Q> {
         }
         return;
       }
+      if (WayChanged.isIn(failure) && route.equals(leader.route())) {
+        leader.heard();
+        sendTo(route);
+        return;
+      }
       leader.failed(route);
       sentTo = null;
       park();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import latchkey.link.Lane;
 import latchkey.model.Layout;
 import latchkey.wire.Feature;
@@ -30,13 +31,14 @@ final class ThroughTheThirdRegion implements Bypass {
         && !carriersTo(target).isEmpty();
   }
 
-  /** One at a time, since each costs two handshakes. Processes begin with different ones. */
+  /** Two at first, so that one may fail. Processes begin with different ones. */
   @Override
   public List<String> toTry(String target, int looks) {
     List<String> all = carriersTo(target);
-    return worthTrying.getAsBoolean()
-        ? List.of(all.get(Math.floorMod(around.self().id().hashCode() + (long) looks, all.size())))
-        : List.of();
+    int count = !worthTrying.getAsBoolean() ? 0 : looks == 0 ? 2 : all.size();
+    return LongStream.range(0, count)
+        .mapToObj(n -> all.get(Math.floorMod(around.self().id().hashCode() + n, all.size())))
+        .toList();
   }
 
   @Override

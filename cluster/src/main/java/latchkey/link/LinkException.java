@@ -1,7 +1,7 @@
 package latchkey.link;
 
 /** A call got no reply. Its request may have arrived all the same. */
-public final class LinkException extends RuntimeException {
+public class LinkException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public LinkException(String message) {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 
@@ -61,6 +62,59 @@ class OneLinkDownTest {
     world.runFor(ofSeconds(2));
 
     assertThat(shell.run("show version")).isEqualTo(REVOKED);
+  }
+
+  @InWorlds
+  void norDoesAnIdleServersFirstOneBetweenFarRegions(long seed) {
+    World world = farApart(seed);
+    Shell shell = world.region(WEST).logIn(MONITOR, ROUTER);
+
+    world.network().cut(EAST.number(), WEST.number());
+
+    assertEastServes(world, shell);
+  }
+
+  @InWorlds
+  void norWhenTheCarrierBetweenFarRegionsDiesOrPauses(long seed) {
+    World world = farApart(seed);
+    Shell shell = world.region(WEST).logIn(MONITOR, ROUTER);
+    world.network().cut(EAST.number(), WEST.number());
+
+    for (Member carrier : world.witness(CENTRAL)) {
+      world.runFor(ofSeconds(80));
+      carrier.process().pause();
+      assertEastServes(world, shell);
+      carrier.process().resume();
+      assertEastServes(world, shell);
+      carrier.kill();
+      assertEastServes(world, shell);
+      carrier.start();
+    }
+  }
+
+  @InWorlds
+  void norWhenTheFarShardsLeaderDies(long seed) {
+    World world = farApart(seed);
+    Shell shell = world.region(WEST).logIn(MONITOR, ROUTER);
+    world.network().cut(EAST.number(), WEST.number());
+    world.runFor(ofSeconds(30));
+
+    world.leaderOf(world.witness(WEST)).kill();
+
+    assertEastServes(world, shell);
+  }
+
+  /** With round trips of 240 ms, and seven of them to open a tunnel. */
+  private static World farApart(long seed) {
+    var world = World.threeRegions(seed);
+    long extraMs = (240 - world.network().wanRoundTripMs()) / 2;
+    for (Region from : Region.ALL) {
+      from.others()
+          .forEach(to -> world.network().setExtraDelay(from.number(), to.number(), extraMs));
+    }
+    world.network().setTunnelOpening(7 * 240);
+    world.runFor(ofSeconds(80));
+    return world;
   }
 
   private static void assertEastServes(World world, Shell shell) {

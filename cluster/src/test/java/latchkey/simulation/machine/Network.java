@@ -43,6 +43,8 @@ public final class Network {
   private final long[][] lastOrderedArrivalMs = new long[MAX_MACHINES][MAX_MACHINES];
   private final List<Runnable> heldByIsolation = new ArrayList<>();
   private final RoundTrips roundTrips;
+  private final Map<List<?>, Long> tunnelsOpenAtMs = new HashMap<>();
+  private long tunnelOpeningMs;
   private long silentSinceMs;
   private Runnable onChange = () -> {};
 
@@ -98,6 +100,18 @@ public final class Network {
 
   public void setBulkRate(int from, int to, int bytesPerMs) {
     paths[from][to].bulkBytesPerMs = bytesPerMs;
+  }
+
+  /** How long the handshakes of each tunnel take, from its first use after this call. */
+  public void setTunnelOpening(long ms) {
+    tunnelOpeningMs = ms;
+  }
+
+  long msUntilOpen(List<?> tunnel) {
+    return tunnelOpeningMs == 0
+        ? 0
+        : tunnelsOpenAtMs.computeIfAbsent(tunnel, _ -> scheduler.nowMs() + tunnelOpeningMs)
+            - scheduler.nowMs();
   }
 
   public boolean isOpen(int from, int to) {

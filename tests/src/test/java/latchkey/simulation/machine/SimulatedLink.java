@@ -1,6 +1,7 @@
 package latchkey.simulation.machine;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import latchkey.link.Identity;
@@ -21,6 +22,23 @@ public record SimulatedLink(Network network, SimulatedProcess caller) implements
   @Override
   public CompletableFuture<byte[]> callThrough(
       String carrier, String processId, Lane lane, byte[] request, long timeoutMs) {
+    long waitMs =
+        network.msUntilOpen(
+            List.of(
+                caller,
+                network.machine(carrier).process(),
+                network.machine(processId).process(),
+                lane));
+    if (waitMs > 0) {
+      var waited = new CompletableFuture<Void>();
+      caller.schedule(Math.min(waitMs, timeoutMs), () -> waited.complete(null));
+      return waited.thenCompose(
+          _ ->
+              waitMs < timeoutMs
+                  ? callThrough(carrier, processId, lane, request, timeoutMs - waitMs)
+                  : CompletableFuture.failedFuture(
+                      new LinkException("timed out before it was sent")));
+    }
     return send(
         carrier,
         lane,
