@@ -155,6 +155,9 @@ public enum Feature {
   /** A process that cannot reach another region's store goes through the third region. */
   THROUGH_THE_THIRD_REGION(5),
 
+  /** In a catch-up, what the missing deltas take away comes ahead of them. */
+  MARKS_AHEAD(5),
+
   /** The directory lists the servers, and how far the audit records of each have come. */
   SERVER_REGISTER(5),
 

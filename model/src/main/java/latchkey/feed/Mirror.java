@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * One process's copy of the directory's state. It moves only forward, and only from one view that
  * the directory really had to a later one, so its index says exactly which marks it holds.
  *
- * <p>One thread changes it. Any may call {@link #view} and {@link #touches}.
+ * <p>One thread changes it. Any may call {@link #view}, {@link #outlook} and {@link #touches}.
  */
 public final class Mirror {
   /** Told of each move, after it is made. */
@@ -29,6 +29,8 @@ public final class Mirror {
 
   private static final Codec<Page.Part> PARTS = Codec.of(Page.Part.class);
 
+  private static final Codec<Page.Ahead> AHEAD = Codec.of(Page.Ahead.class);
+
   private final Touches touches = new Touches();
   private final Drafts drafts = new Drafts();
   private final List<Listener> listeners = new ArrayList<>();
@@ -39,6 +41,8 @@ public final class Mirror {
 
   private Image.@Nullable Assembly assembly;
   private volatile View view = View.EMPTY;
+  private volatile Outlook outlook = Outlook.NONE;
+  private @Nullable Notices notices;
 
   public Mirror() {
     this(true);
@@ -55,6 +59,25 @@ public final class Mirror {
 
   public void listen(Listener listener) {
     listeners.add(listener);
+  }
+
+  void noteIn(Notices kept) {
+    notices = kept;
+  }
+
+  /** Read it before the view: it is emptied only once the view has all that it told of. */
+  public Outlook outlook() {
+    return outlook;
+  }
+
+  /** Up to this index, every mark is in the view or in the outlook. */
+  public long known() {
+    return Math.max(outlook.reach(), index());
+  }
+
+  /** The chain at {@link #known}. */
+  public long knownChain() {
+    return outlook.isEmpty() ? view.chain() : outlook.chain();
   }
 
   public View view() {
@@ -103,6 +126,11 @@ public final class Mirror {
         }
       }
       case Page.Part part -> collect(part);
+      case Page.Ahead ahead -> {
+        if (ahead.after() <= known() && known() < ahead.reach()) {
+          outlook = outlook.with(ahead, known());
+        }
+      }
     }
   }
 
@@ -134,7 +162,10 @@ public final class Mirror {
         || !next.estate().lineages().equals(view.estate().lineages())) {
       touches.touchEverything(next.index());
     }
-    view = next;
+    if (notices != null) {
+      notices.stepped(view, next, step.marks(), delta);
+    }
+    moveTo(next);
     drafts.advance(next);
     if (assembly != null && assembly.index <= next.index()) {
       dropImage();
@@ -150,8 +181,28 @@ public final class Mirror {
     View next = target.atLeast(view.level()).with(view.growths());
     dropImage();
     touches.touchEverything(next.index());
-    view = next;
+    if (notices != null) {
+      notices.forget();
+    }
+    moveTo(next);
     listeners.forEach(listener -> listener.jumped(next));
+  }
+
+  private void moveTo(View next) {
+    view = next;
+    if (outlook.reach() <= next.index()) {
+      outlook = Outlook.NONE;
+    }
+  }
+
+  public FrozenPart freezeOutlook() {
+    return FrozenPart.of(AHEAD, outlook.isEmpty() ? List.of() : List.of(outlook.after(index())));
+  }
+
+  /** After {@link #restore}. */
+  public void restoreOutlook(DataInputStream in) throws IOException {
+    outlook = Outlook.NONE;
+    AHEAD.readAll(in).forEach(this::accept);
   }
 
   /**

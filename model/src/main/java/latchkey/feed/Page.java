@@ -25,4 +25,12 @@ public sealed interface Page {
 
   /** One of the {@code count} parts of the image of the view at {@code index}. */
   record Part(long index, int number, int count, byte[] bytes) implements Page {}
+
+  /**
+   * The notices of the deltas from {@code after + 1} to {@code reach}. Empty ones are left out.
+   *
+   * @param chain the {@link Chain} of the view at {@code reach}
+   */
+  @Since(5)
+  record Ahead(long after, long reach, long chain, List<Notice> notices) implements Page {}
 }

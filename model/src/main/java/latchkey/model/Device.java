@@ -85,6 +85,20 @@ public record Device(
         : Stream.concat(Stream.of(prefix), otherAddresses.stream()).toList();
   }
 
+  public Device withGroups(List<String> others) {
+    return new Device(
+        name,
+        prefix,
+        platform,
+        region,
+        others,
+        sealedSecrets,
+        requiresMessageAuthenticator,
+        disconnectPort,
+        noFallback,
+        otherAddresses);
+  }
+
   Device withSecrets(List<Bytes> sealed) {
     return new Device(
         name,

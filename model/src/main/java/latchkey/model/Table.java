@@ -68,7 +68,7 @@ public final class Table<K, V> {
         .map(Map.Entry::getValue);
   }
 
-  Editor edit() {
+  public Editor edit() {
     return new Editor();
   }
 
@@ -81,15 +81,15 @@ public final class Table<K, V> {
   }
 
   /** Makes one edited copy. */
-  final class Editor {
+  public final class Editor {
     /** The table's own list, and then its own buckets, until an edit needs a copy. */
     private List<Map<K, V>> edited = buckets;
 
-    @Nullable V get(K key) {
+    public @Nullable V get(K key) {
       return edited.get(bucketOf(key)).get(key);
     }
 
-    @Nullable V put(K key, V value) {
+    public @Nullable V put(K key, V value) {
       return own(key).put(key, value);
     }
 
@@ -98,7 +98,7 @@ public final class Table<K, V> {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    Table<K, V> done() {
+    public Table<K, V> done() {
       return edited == buckets ? Table.this : new Table<>(new ArrayList<>(edited));
     }
 

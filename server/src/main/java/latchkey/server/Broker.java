@@ -415,6 +415,7 @@ public final class Broker {
     @Override
     public void renewed(Renewal renewal, long sentAtMs) {
       arrivals.reached(core.mirror.index());
+      core.foresight.renewed(sentAtMs + renewal.leaseMs());
       core.lease.renew(renewal, sentAtMs);
       core.pressure.heard(renewal.backlogMs());
       spreading.heard(renewal.overShare());

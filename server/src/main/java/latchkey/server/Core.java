@@ -53,6 +53,7 @@ final class Core {
   final Audit audit;
   final Mirror mirror;
   final Lease lease;
+  final Foresight foresight;
   private final AtomicReference<LocalLocks> localLocks;
   final DirectoryClient directory;
   final StoreClient witness;
@@ -83,6 +84,7 @@ final class Core {
     around.level().follow(mirror::level);
     around.layouts().follow(() -> mirror.view().growths());
     lease = new Lease(loop, settings);
+    foresight = new Foresight(loop, mirror);
     localLocks = new AtomicReference<>(LocalLocks.NONE);
     progress = new Gate(loop);
     turns = new Turns(loop);
@@ -104,6 +106,7 @@ final class Core {
     keyring = other.keyring;
     mirror = other.mirror;
     lease = other.lease;
+    foresight = other.foresight;
     localLocks = other.localLocks;
     progress = other.progress;
     turns = other.turns;
@@ -137,7 +140,7 @@ final class Core {
   @Nullable Refusal againstUse(SignIn signIn) {
     return localLocks().holds(signIn.principal())
         ? Refusal.LOCKED
-        : view().againstUse(signIn, lease.timeMs());
+        : foresight.againstUse(signIn, lease.timeMs());
   }
 
   /** A known principal's name, or nothing: the rest may be a secret, typed at the wrong prompt. */

@@ -16,6 +16,7 @@ import latchkey.model.Digest;
 import latchkey.model.Enrolment;
 import latchkey.model.JobKey;
 import latchkey.model.Keyring;
+import latchkey.model.Marks;
 import latchkey.model.Names;
 import latchkey.model.Need;
 import latchkey.model.Passwords;
@@ -209,7 +210,7 @@ public final class SignIns {
   }
 
   private Authority authorityOf(SignIn signIn) {
-    return Authority.of(core.view().estate(), signIn.principal());
+    return Authority.of(core.foresight.estate(), signIn.principal());
   }
 
   void auditRefusal(String credential, String event, String source, Refusal refusal) {
@@ -228,6 +229,7 @@ public final class SignIns {
 
   SignIn trade(Optional<JobKey> parsed) {
     JobKey key = parsed.orElseThrow(() -> new Refused(Refusal.BAD_CREDENTIALS));
+    Marks ahead = core.mirror.outlook().marks();
     View view = core.view();
     if (view.index() == 0) {
       // A new cluster's leases can come before its first admin does.
@@ -246,6 +248,7 @@ public final class SignIns {
             view.index(),
             expiresAtMs);
     Refusal refusal = view.marks().against(signIn);
+    refusal = refusal != null ? refusal : ahead.against(signIn);
     if (refusal != null) {
       throw new Refused(refusal);
     }

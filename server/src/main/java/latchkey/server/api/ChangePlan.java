@@ -44,6 +44,11 @@ import org.jspecify.annotations.Nullable;
 final class ChangePlan {
   static final int MAX_RECORDS = 1_000_000;
 
+  /**
+   * Every process follows all the moves of a change in one step, which must not outlast a lease.
+   */
+  static final int MAX_MOVES = 25_000;
+
   /** Compiled, these take a few hundred megabytes of a server. */
   private static final long MAX_POLICY_STEPS = 5_000_000;
 
@@ -53,6 +58,7 @@ final class ChangePlan {
   private static final double SMALL_SHARE = 0.1;
 
   private final Estate before;
+  private final long moved;
   private final List<Edit> edits = new ArrayList<>();
   private final Flaws flaws = new Flaws();
 
@@ -103,6 +109,7 @@ final class ChangePlan {
     var editor = new EstateEditor(before);
     edits.forEach(editor::apply);
     after = editor.done();
+    moved = editor.editedDevices().stream().filter(this::takesOverOrLeaves).count();
     revoked = editor.ended().stream().map(Subject::id).distinct().toList();
     platforms.checkRolesOf(after);
     PolicyWarnings.checkNetconf(before, after);
@@ -172,6 +179,22 @@ final class ChangePlan {
   /** What the edits do to each record, for the audit log. */
   Iterator<List<String>> auditRecords() {
     return differences.auditRecords();
+  }
+
+  /** For a change to a running cluster. */
+  void checkMoves() {
+    if (moved > MAX_MOVES) {
+      throw Refused.invalid(
+          "This change moves, renames or removes %d devices, and one may do that to %d. Apply it in parts."
+              .formatted(moved, MAX_MOVES));
+    }
+  }
+
+  private boolean takesOverOrLeaves(String device) {
+    Device now = after.devices().get(device);
+    return now == null
+        || before.devices().get(device) != null
+        || before.deviceAt(now.prefix()) != null;
   }
 
   /** Each record that is given, removed or pruned counts, whether or not it changes anything. */

@@ -1,0 +1,82 @@
+package latchkey.feed;
+
+import java.util.ArrayList;
+import java.util.List;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Estate;
+import latchkey.model.Mark;
+import latchkey.model.Place;
+import latchkey.model.Prefix;
+import latchkey.model.Subject;
+
+/** Works out the {@link Notice} of one change to an estate, a chunk at a time. */
+final class NoticeDraft {
+  final Estate base;
+  int chunks;
+  private final List<Edit> rules = new ArrayList<>();
+  private final List<Notice.Groups> regrouped = new ArrayList<>();
+  private final List<String> moved = new ArrayList<>();
+  private boolean whole = true;
+
+  NoticeDraft(Estate base) {
+    this.base = base;
+  }
+
+  void add(List<Edit> chunk) {
+    chunks++;
+    for (Edit edit : chunk) {
+      switch (edit) {
+        case Edit.PutDevice(Device device) -> put(device);
+        case Edit.RemoveDevice(String name) -> moved.add(name);
+        case Edit.PutPrincipal _,
+            Edit.RemovePrincipal _,
+            Edit.PutRole _,
+            Edit.RemoveRole _,
+            Edit.PutGrant _,
+            Edit.RemoveGrant _ ->
+            rules.add(edit);
+        case Edit.PutPlatform _, Edit.RemovePlatform _ -> whole = false;
+        // What these end, they end by the marks that they imply.
+        case Edit.PutEnrolment _, Edit.PutKeys _, Edit.ResealCodeSecret _, Edit.ResealDevice _ -> {}
+      }
+    }
+  }
+
+  /** Whether a notice can say all that the change takes away. */
+  boolean isWhole() {
+    return whole;
+  }
+
+  int size() {
+    return rules.size() + regrouped.size() + moved.size();
+  }
+
+  /** A device that the change marks is also one that it moves, which is shorter to say. */
+  Notice done(long index, List<Mark> implied) {
+    List<Mark> marks =
+        implied.stream().filter(it -> it.subject().kind() != Subject.Kind.DEVICE).toList();
+    return new Notice(index, marks, rules, regrouped, moved);
+  }
+
+  private void put(Device device) {
+    Device old = base.devices().get(device.name());
+    if (old != null
+        && Place.of(old).equals(Place.of(device))
+        && old.addresses().equals(device.addresses())) {
+      if (!device.groups().containsAll(old.groups())) {
+        regrouped.add(new Notice.Groups(device.name(), device.groups()));
+      }
+      return;
+    }
+    if (old != null) {
+      moved.add(device.name());
+    }
+    for (Prefix address : device.addresses()) {
+      Device holder = base.deviceAt(address);
+      if (holder != null && !holder.name().equals(device.name())) {
+        moved.add(holder.name());
+      }
+    }
+  }
+}

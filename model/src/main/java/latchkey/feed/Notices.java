@@ -1,0 +1,137 @@
+package latchkey.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import latchkey.model.Edit;
+import latchkey.model.Mark;
+import latchkey.wire.Codec;
+import latchkey.wire.Feature;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A directory member's {@link Notice} of each recent delta, for witnesses that are far behind. They
+ * are in memory only, and reach much further back than the deltas that a {@link Publisher} keeps.
+ */
+public final class Notices {
+  private static final int KEPT_BYTES = 16 << 20;
+  private static final int BYTES_PER_NOTICE = 96;
+
+  /** A longer notice would be bulk itself. */
+  private static final int MOST_NAMES = 100_000;
+
+  /** Notices that save less, as those of a flood of marks do, would only send it all twice. */
+  private static final int LEAST_SAVING = Publisher.PAGE_BYTES / 2;
+
+  private static final Codec<Notice> CODEC = Codec.of(Notice.class);
+
+  /** A notice, with the chain and the bytes saved up to the view before it. */
+  private record Kept(long chain, long saved, byte[] notice) {}
+
+  private final NavigableMap<Long, Kept> kept = new TreeMap<>();
+  private final Map<Long, NoticeDraft> drafts = new HashMap<>();
+  private long keptBytes;
+  private long saved;
+  private long chain;
+
+  private Notices() {}
+
+  public static Notices of(Mirror mirror) {
+    var notices = new Notices();
+    mirror.noteIn(notices);
+    return notices;
+  }
+
+  /**
+   * The next notices for a follower that knows the history up to this index and chain. They reach
+   * no further if this member lacks them, or if the deltas would come nearly as soon.
+   *
+   * @param begun whether the follower knows some of that history by notices alone
+   */
+  public Page.Ahead after(long index, long itsChain, boolean begun) {
+    var notices = new ArrayList<Notice>();
+    Kept next = kept.get(index + 1);
+    if (next == null
+        || next.chain() != itsChain
+        || (!begun && saved - next.saved() < LEAST_SAVING)) {
+      return new Page.Ahead(index, index, itsChain, notices);
+    }
+    long reach = index;
+    for (int bytes = 0;
+        next != null && bytes < Publisher.PAGE_BYTES;
+        next = kept.get(++reach + 1)) {
+      if (next.notice().length > 0) {
+        notices.add(CODEC.decode(next.notice()));
+        bytes += next.notice().length;
+      }
+    }
+    return new Page.Ahead(index, reach, next == null ? chain : next.chain(), notices);
+  }
+
+  void stepped(View before, View after, List<Mark> marks, byte[] delta) {
+    Notice notice =
+        Feature.MARKS_AHEAD.isOnAt(before.level())
+            ? noticeOf(Delta.CODEC.decode(delta), before, marks)
+            : null;
+    drafts.keySet().retainAll(after.staged().keySet());
+    if (notice == null) {
+      forget();
+      return;
+    }
+    byte[] bytes = notice.isEmpty() ? new byte[0] : CODEC.encode(notice);
+    kept.put(after.index(), new Kept(before.chain(), saved, bytes));
+    chain = after.chain();
+    saved += Math.max(0, delta.length - bytes.length);
+    keptBytes += bytes.length + BYTES_PER_NOTICE;
+    while (keptBytes > KEPT_BYTES) {
+      keptBytes -=
+          requireNonNull(kept.pollFirstEntry()).getValue().notice().length + BYTES_PER_NOTICE;
+    }
+  }
+
+  /** Nobody can be told ahead of what lies beyond a step that has no notice. */
+  void forget() {
+    kept.clear();
+    drafts.clear();
+    keptBytes = 0;
+  }
+
+  private @Nullable Notice noticeOf(Delta delta, View before, List<Mark> marks) {
+    long index = before.index() + 1;
+    return switch (delta) {
+      case Delta.Edited(List<Edit> edits) -> {
+        var draft = new NoticeDraft(before.estate());
+        draft.add(edits);
+        yield finish(draft, index, marks);
+      }
+      case Delta.Staged(long bulk, List<Edit> edits) -> {
+        drafts.computeIfAbsent(bulk, _ -> new NoticeDraft(before.estate())).add(edits);
+        yield Notice.of(index, marks);
+      }
+      case Delta.SwitchedOn(long bulk) -> finish(draftOf(bulk, before), index, marks);
+      case Delta.Marked _, Delta.Discarded _, Delta.HorizonMoved _, Delta.Grown _, Delta.Closed _ ->
+          Notice.of(index, marks);
+      case Delta.Raised _, Delta.Upgraded _, Delta.Lost _ -> null;
+    };
+  }
+
+  private NoticeDraft draftOf(long bulk, View before) {
+    NoticeDraft draft = drafts.get(bulk);
+    if (draft == null
+        || draft.base != before.estate()
+        || draft.chunks != before.chunksOf(bulk).size()) {
+      draft = new NoticeDraft(before.estate());
+      before.chunksOf(bulk).forEach(draft::add);
+    }
+    return draft;
+  }
+
+  private static @Nullable Notice finish(NoticeDraft draft, long index, List<Mark> marks) {
+    return draft.isWhole() && draft.size() <= MOST_NAMES ? draft.done(index, marks) : null;
+  }
+}
