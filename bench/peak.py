@@ -24,7 +24,7 @@ from typing import Any, NamedTuple
 import logins
 
 BENCH = Path(__file__).resolve().parent
-SHOWN = ("mint", "redeem", "auth_cached", "acct_cmd", "lateness", "second", "wrong")
+SHOWN = ("mint", "redeem", "auth_cached", "auth_warm_up", "acct_cmd", "lateness", "second", "wrong")
 
 Json = dict[str, Any]
 Roles = dict[str, list[int]]
@@ -196,7 +196,7 @@ def arguments() -> argparse.Namespace:
     add("--rate", type=float, default=3000, help="logins a second")
     add("--mix", choices=["ios", "all"], default="ios", help="all: six platforms, reused ports")
     add("--first-rate", type=float, help="for 8 s beforehand; default: a fifth of --rate")
-    add("--warmup", type=float, default=20, help="unmeasured seconds; 0 times the step itself")
+    add("--warmup", type=float, default=20, help="seconds after the step to --rate")
     add("--seconds", type=float, default=20, help="measured seconds")
     add("--only", choices=["latchkey", "limit"])
     add("--no-rest", action="store_true", help="do not wait for closed connections to expire")
@@ -212,7 +212,7 @@ def main() -> int:
     with tempfile.TemporaryDirectory(prefix="latchkey-bench-") as folder:
         args.dir = Path(folder).resolve()
         for tool in ("peakload", "limit"):
-            build = ["cc", "-O2", "-pthread", "-o", args.dir / tool, BENCH / f"{tool}.c"]
+            build = ["cc", "-O2", "-pthread", "-o", f"{args.dir}/{tool}", f"{BENCH}/{tool}.c"]
             subprocess.run([*build, "-lssl", "-lcrypto", "-lm"], check=True)
         with running_lab(args) as lab:
             write_input(args.dir, lab, args.mix)
