@@ -11,10 +11,11 @@ from shells import Shell, check, mark, need, run
 from traffic import pid, ready
 
 
-def answer(shell):
+def answer(shell, patience):
     began = time.monotonic()
     try:
         got = shell.run()  # It waits 5 s.
+        got = got if time.monotonic() - began < patience else "too late"
     except OSError:
         got = "silence"
     print(f"      {got} after {time.monotonic() - began:.2f} s")
@@ -30,7 +31,7 @@ def trial(lab, job, pause):
     lab.do("isolate", west["id"], "--from", "all")
     process = pid(lab, west["id"])
     with ThreadPoolExecutor() as pool:
-        asked = pool.submit(answer, shell)
+        asked = pool.submit(answer, shell, 3 if pause < 3 else 5)
         time.sleep(0.1)
         if pause:
             os.kill(process, signal.SIGSTOP)
@@ -44,7 +45,7 @@ def scenario(lab):
     jobs = lab.jobs()
     need("control: with no pause", trial(lab, next(jobs), 0), "FAIL")
     need("control: with a pause of 2 s", trial(lab, next(jobs), 2), "FAIL")
-    for pause in (3.6, 4, 4.5):
+    for pause in (2.4, 2.6, 3.6, 4, 4.5):
         check(
             f"a revoked shell's command, after a pause of {pause} s",
             trial(lab, next(jobs), pause),

@@ -29,6 +29,9 @@ public interface Client {
 
   CompletableFuture<AuthorizationReply> authorize(AuthorizationRequest request);
 
+  /** Whether the request is permitted by what was last known, which may be too old to act on. */
+  boolean seemsGood(AuthorizationRequest request);
+
   /** The answer to an authorization whose decision would come too late. */
   AuthorizationReply outOfTime();
 

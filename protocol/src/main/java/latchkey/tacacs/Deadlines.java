@@ -13,9 +13,9 @@ import latchkey.runtime.Pauses;
  * Settles one thread's decisions that do not come in time, because silence would let a command run.
  * The thread looks here in each turn, so no other is woken to set or cancel a timer.
  *
- * <p>No try runs across the least or the usual patience of a device, unless the request has waited
- * through a pause of the process. Such a one gets time for a new lease, and under that lease a
- * whole try. It then fares as it would have if the pause had been a little longer.
+ * <p>No try runs across the least or the usual patience of a device. The one exception is a request
+ * that has waited through a pause of the process, and that would be permitted but for the lease
+ * which lapsed meanwhile. It gets time for a new lease, and under that lease a whole try.
  */
 public final class Deadlines {
   /** No device gives up sooner. */
@@ -43,10 +43,11 @@ public final class Deadlines {
       long dueUnderALeaseMs,
       int pauses,
       CompletableFuture<T> decision,
-      Supplier<T> otherwise) {
+      Supplier<T> otherwise,
+      BooleanSupplier seemsGood) {
     Awaited<T> underALease() {
       return new Awaited<>(
-          arrivedMs, dueUnderALeaseMs, dueUnderALeaseMs, pauses, decision, otherwise);
+          arrivedMs, dueUnderALeaseMs, dueUnderALeaseMs, pauses, decision, otherwise, seemsGood);
     }
 
     void settle() {
@@ -71,11 +72,15 @@ public final class Deadlines {
   }
 
   /** The pauses are counted before the clock is read, so that none falls between unnoticed. */
-  <T> void add(Transport from, CompletableFuture<T> decision, Supplier<T> otherwise) {
+  <T> void add(
+      Transport from,
+      CompletableFuture<T> decision,
+      Supplier<T> otherwise,
+      BooleanSupplier seemsGood) {
     int pausesBefore = pauses.getAsInt();
     long nowMs = from.monotonicMs();
     note(pausesBefore, nowMs);
-    begin(nowMs - from.waitedMs(), nowMs, pausesBefore, decision, otherwise);
+    begin(nowMs - from.waitedMs(), nowMs, pausesBefore, decision, otherwise, seemsGood);
   }
 
   /** Settles those that are due, and gives the time by which to call again. */
@@ -111,7 +116,7 @@ public final class Deadlines {
   }
 
   private <T> void beginAgain(Awaited<T> held, long nowMs) {
-    begin(held.arrivedMs(), nowMs, LAST_TRY, held.decision(), held.otherwise());
+    begin(held.arrivedMs(), nowMs, LAST_TRY, held.decision(), held.otherwise(), held.seemsGood());
   }
 
   private <T> void begin(
@@ -119,14 +124,16 @@ public final class Deadlines {
       long nowMs,
       int pausesNow,
       CompletableFuture<T> decision,
-      Supplier<T> otherwise) {
+      Supplier<T> otherwise,
+      BooleanSupplier seemsGood) {
     long dueMs = endWithinPatience(arrivedMs, nowMs);
     long leasedMs = dueMs;
-    if (arrivedMs < wokeAtMs) {
+    if (arrivedMs < wokeAtMs && seemsGood.getAsBoolean()) {
       dueMs = Math.max(dueMs, nowMs + TIME_FOR_A_LEASE_MS);
       leasedMs = nowMs + TRY_MS;
     }
-    awaited.add(new Awaited<>(arrivedMs, dueMs, leasedMs, pausesNow, decision, otherwise));
+    awaited.add(
+        new Awaited<>(arrivedMs, dueMs, leasedMs, pausesNow, decision, otherwise, seemsGood));
   }
 
   private static long endWithinPatience(long arrivedMs, long nowMs) {

@@ -138,9 +138,11 @@ final class Exchanges {
   }
 
   private CompletableFuture<AuthorizationReply> inTime(
-      CompletableFuture<AuthorizationReply> decision, Client client) {
+      CompletableFuture<AuthorizationReply> decision, AuthorizationRequest request, Client client) {
     if (!decision.isDone()) {
-      transport.deadlines().add(transport, decision, client::outOfTime);
+      transport
+          .deadlines()
+          .add(transport, decision, client::outOfTime, () -> client.seemsGood(request));
     }
     return decision;
   }
@@ -163,7 +165,7 @@ final class Exchanges {
           proceed(
               header, request.key(), Dialogue.begin(start, client.sendsPasswordInStart()), client);
       case AuthorizationRequest authorization ->
-          inTime(MandatoryArguments.authorize(authorization, client), client);
+          inTime(MandatoryArguments.authorize(authorization, client), authorization, client);
       case AccountingRequest record when record.hasValidFlags() -> client.account(record);
       default -> completedFuture(undecided(header, "The request is not valid."));
     };

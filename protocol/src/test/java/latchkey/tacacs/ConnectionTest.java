@@ -94,8 +94,43 @@ class ConnectionTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "1800, 2800",
+    "2100, 2800",
+    "2500, 2800",
+    "2900, 2950",
+    "4000, 4800",
+    "4700, 4800",
+    "6000, 7800"
+  })
+  void oneThatWasHeldThroughAPauseGetsAnotherTryWithinTheSamePatience(long pauseMs, long dueMs) {
+    var never = new CompletableFuture<AuthorizationReply>();
+    device.decision = () -> never;
+    wire.feed(opening(SHOW, 1, true));
+
+    wire.pause(pauseMs);
+    wire.leased = true;
+
+    assertDeniedAfter(dueMs - pauseMs, never);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2600, 2800", "2900, 2950", "4700, 4800"})
+  void oneThatArrivedDuringAPauseIsDeniedBeforeItsDeviceWouldRunIt(long waitedMs, long dueMs) {
+    var never = new CompletableFuture<AuthorizationReply>();
+    device.decision = () -> never;
+    wire.pause(6000);
+    wire.waitedMs = waitedMs;
+
+    wire.feed(opening(SHOW, 1, true));
+
+    assertDeniedAfter(dueMs - waitedMs, never);
+  }
+
+  @ParameterizedTest
   @CsvSource({"1800, 2800", "2100, 2800", "2500, 3200", "2900, 3600", "4000, 4800", "6000, 7800"})
-  void oneThatWasHeldThroughAPauseGetsAnotherTry(long pauseMs, long dueMs) {
+  void oneThatSeemsGoodGetsTimeForALeaseAfterAPause(long pauseMs, long dueMs) {
+    device.seemsGood = true;
     var never = new CompletableFuture<AuthorizationReply>();
     device.decision = () -> never;
     wire.feed(opening(SHOW, 1, true));
@@ -107,7 +142,8 @@ class ConnectionTest {
 
   @ParameterizedTest
   @CsvSource({"2000", "2600", "2799", "2801", "2999", "4799", "4999"})
-  void oneThatArrivedDuringAPauseGetsItsDecisionWhateverItsAge(long waitedMs) throws Exception {
+  void oneThatSeemsGoodGetsItsDecisionAfterAPauseWhateverItsAge(long waitedMs) throws Exception {
+    device.seemsGood = true;
     var decision = new CompletableFuture<AuthorizationReply>();
     device.decision = () -> decision;
     wire.pause(6000);
@@ -125,6 +161,7 @@ class ConnectionTest {
 
   @Test
   void underALeaseThatTryStillEnds() {
+    device.seemsGood = true;
     var never = new CompletableFuture<AuthorizationReply>();
     device.decision = () -> never;
     wire.feed(opening(SHOW, 1, true));

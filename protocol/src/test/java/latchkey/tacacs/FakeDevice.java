@@ -30,6 +30,7 @@ final class FakeDevice implements Clients, Client {
   final Queue<AccountingRequest> records = new ConcurrentLinkedQueue<>();
   final CompletableFuture<AccountingReply> disk = new CompletableFuture<>();
   List<byte[]> keys = List.of(KEY);
+  boolean seemsGood;
   boolean passwordInStart;
   boolean removed;
   boolean movesOn;
@@ -49,6 +50,11 @@ final class FakeDevice implements Clients, Client {
   @Override
   public boolean isBalancer(InetAddress sender) {
     return sender.equals(BALANCER);
+  }
+
+  @Override
+  public boolean seemsGood(AuthorizationRequest request) {
+    return seemsGood;
   }
 
   @Override

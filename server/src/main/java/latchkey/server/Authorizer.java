@@ -63,6 +63,14 @@ public final class Authorizer {
     return authorize(asker, command, false);
   }
 
+  /** Whether the cache and the rules would permit this under a lease. It is no permit. */
+  public boolean seemsGood(Asker asker, @Nullable String command) {
+    LineCache.Entry live = cache.get(asker.line(), core.loop.monotonicMs());
+    return live != null
+        && byRules(live.rights(core.view().estate(), asker), command)
+            instanceof Authorization.Permit;
+  }
+
   public long permits() {
     return permits.sum();
   }

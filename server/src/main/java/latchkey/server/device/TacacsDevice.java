@@ -108,11 +108,7 @@ final class TacacsDevice extends KnownDevice implements Client {
         || !arguments.allOf("service", wording::authorizes)) {
       return unsupported(asker, request, "Only shells and their commands are authorized.");
     }
-    String joined = arguments.command();
-    String command =
-        joined.isEmpty() || !profile.grammar().sendsArgumentLists()
-            ? joined
-            : ArgumentLists.spell(arguments.words());
+    String command = commandIn(arguments);
     if (!command.isEmpty() && !device.platform().mayAskAboutCommands()) {
       return unsupported(
           asker,
@@ -124,6 +120,21 @@ final class TacacsDevice extends KnownDevice implements Client {
             as(asker, broker.authorizer()::exec),
             rights -> AuthorizationReply.pass(replies.tacacs(rights)))
         : reply(as(asker, it -> broker.authorizer().command(it, command)), _ -> PERMITTED);
+  }
+
+  @Override
+  public boolean seemsGood(AuthorizationRequest request) {
+    String command = commandIn(request.arguments());
+    return broker
+        .authorizer()
+        .seemsGood(asker(request.caller()), command.isEmpty() ? null : command);
+  }
+
+  private String commandIn(Arguments arguments) {
+    String joined = arguments.command();
+    return joined.isEmpty() || !profile.grammar().sendsArgumentLists()
+        ? joined
+        : ArgumentLists.spell(arguments.words());
   }
 
   private CompletableFuture<AuthorizationReply> unsupported(
