@@ -1,5 +1,6 @@
 package latchkey.runtime;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static latchkey.runtime.LoadModel.CAPACITY_PER_S;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -102,6 +103,20 @@ class ControlLoopTest {
     assertThat(slowestMs(seconds)).isGreaterThan(250);
     assertThat(lost).isLessThan(CAPACITY_PER_S / 2);
     assertThat(refused(seconds.subList(46, 60))).isZero();
+  }
+
+  /** For ten seconds the survivor has a sixth more work than it can do. */
+  @ParameterizedTest
+  @ValueSource(doubles = {1, 0.35})
+  void aLostServersClientsAreNoFloodEvenSoonAfterAnotherBacklog(double earlierSpeed) {
+    var model = new LoadModel(SEED, Sessions.USUAL);
+    model.loseAServerAt(60);
+    var earlier = during(46, 52, earlierSpeed, 1);
+    var alone = during(60, 70, 0.51, 1);
+    var seconds = model.run(80, _ -> 0.6, atS -> earlier.applyAsDouble(atS) * alone.applyAsDouble(atS));
+
+    assertThat(slowestMs(seconds.subList(60, 80))).isBetween(150L, 1000L);
+    assertThat(refused(seconds.subList(60, 80))).isZero();
   }
 
   private static DoubleUnaryOperator during(int fromS, int untilS, double then, double otherwise) {

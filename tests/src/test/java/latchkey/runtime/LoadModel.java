@@ -69,6 +69,7 @@ final class LoadModel implements Loop {
   private long lastNumber;
   private long polledBacklogMs;
   private double spareMs;
+  private boolean oneIsLost;
 
   /** One server sees the backlog at once, and the other hears of it from the witness. */
   LoadModel(long seed, Sessions sessions) {
@@ -89,6 +90,11 @@ final class LoadModel implements Loop {
 
   void restartAt(int second) {
     schedule(second * 1000L, () -> throttles.forEach(Throttle::startSlowly));
+  }
+
+  /** From then on, every client mints at the first server. */
+  void loseAServerAt(int second) {
+    schedule(second * 1000L, () -> oneIsLost = true);
   }
 
   /** The demand, as a multiple of the capacity, and the CPU's speed are functions of seconds. */
@@ -126,7 +132,7 @@ final class LoadModel implements Loop {
   }
 
   private void mint(int principal, Second due, boolean first) {
-    int server = serverOf[principal];
+    int server = oneIsLost ? 0 : serverOf[principal];
     throttles
         .get(server)
         .enter("job-" + principal)
