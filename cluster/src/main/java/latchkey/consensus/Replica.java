@@ -59,6 +59,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
 
   private static final int ENTRY_BYTES_ON_A_SLOW_DISK = 4 << 20;
   private static final long BEHIND_MS = 3000;
+  private static final long COMPANY_WAIT_MS = 200;
   private static final int MAX_QUEUED = 20_000;
   private static final int MAX_QUEUED_BYTES = 16 << 20;
 
@@ -75,6 +76,11 @@ public final class Replica<C> implements ReplicatedLog.Listener {
 
   private Runnable onProgress = () -> {};
   private Position applied = Position.START;
+
+  /** Completes when some other command is offered. */
+  private @Nullable CompletableFuture<Done> company;
+
+  private Loop.Timer companyTimer = () -> {};
   private long appliedAtMs;
   private long timeMs;
   private long queuedBytes;
@@ -162,6 +168,18 @@ public final class Replica<C> implements ReplicatedLog.Listener {
       // The sender has seen a commit that has yet to reach this group. It will ask again.
       return failedFuture(new NotLeaderException());
     }
+  }
+
+  /**
+   * As {@link #submit}, for a command that nobody waits for. It shares the next entry, and gets one
+   * of its own only if none comes soon.
+   */
+  public CompletableFuture<Object> submitInCompany(C command) {
+    if (company == null) {
+      company = new CompletableFuture<>();
+      companyTimer = loop.schedule(COMPANY_WAIT_MS, this::releaseCompany);
+    }
+    return company.thenCompose(_ -> submit(command));
   }
 
   /**
@@ -310,11 +328,21 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     if (command != null && (queue.size() >= MAX_QUEUED || queuedBytes >= MAX_QUEUED_BYTES)) {
       return failedFuture(new Refused(Refusal.OVERLOADED));
     }
+    releaseCompany();
     var offered = new Offered(command, level, new CompletableFuture<>());
     queue.add(offered);
     queuedBytes += command == null ? 0 : command.length;
     flushSoon();
     return offered.result();
+  }
+
+  private void releaseCompany() {
+    CompletableFuture<Done> waiting = company;
+    if (waiting != null) {
+      company = null;
+      companyTimer.cancel();
+      waiting.complete(Done.DONE);
+    }
   }
 
   /** Waits for the loop's present work, so that requests which arrived together share an entry. */

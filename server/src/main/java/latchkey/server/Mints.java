@@ -1,5 +1,6 @@
 package latchkey.server;
 
+import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -55,6 +56,11 @@ public final class Mints {
   }
 
   public CompletableFuture<MintedToken> mint(String credential, String device, String source) {
+    return mint(credential, device, source, Runnable::run);
+  }
+
+  /** Whatever does not need the loop runs on the caller's {@code thread}. */
+  public CompletableFuture<MintedToken> mint(String credential, String device, String source, Executor thread) {
     SignIn signIn = SignIn.verify(credential, core.keyring).orElse(null);
     String name = Names.fold(device);
     String[] fields = {
@@ -64,7 +70,7 @@ public final class Mints {
       core.auditRefusal(Refusal.BAD_SIGN_IN, "mint", fields);
       return failedFuture(new CompletionException(new Refused(Refusal.BAD_SIGN_IN)));
     }
-    var request = new Request(signIn, name, fields);
+    var request = new Request(signIn, name, fields, thread);
     return request
         .inTurn()
         .thenCompose(issue -> issue.recorded().thenApply(_ -> issue.token()))
@@ -100,6 +106,7 @@ public final class Mints {
     final SignIn signIn;
     final String deviceName;
     final String[] fields;
+    final Executor thread;
     final long serial;
     long latestMs;
     @Nullable Token token;
@@ -107,7 +114,8 @@ public final class Mints {
     /** The record that its attempts carried, if any did. */
     Bytes deposit = Deposit.NO_RECORD;
 
-    Request(SignIn signIn, String deviceName, String[] fields) {
+    Request(SignIn signIn, String deviceName, String[] fields, Executor thread) {
+      this.thread = thread;
       this.signIn = signIn;
       this.deviceName = deviceName;
       this.fields = fields;
@@ -116,16 +124,15 @@ public final class Mints {
 
     /** A mint is where new load is chosen, so this is where an overload is turned away (P14). */
     CompletableFuture<Issue> inTurn() {
-      return throttle
-          .enter(signIn.principal())
-          .thenCompose(
+      CompletableFuture<Boolean> turn = throttle.enter(signIn.principal());
+      return turn.thenComposeAsync(
               admitted -> {
                 if (!admitted) {
                   return failedFuture(shed);
                 }
                 latestMs = core.loop.monotonicMs() + Core.HOLD_MS + TIMEOUT_MS;
                 return underALease();
-              });
+              }, turn.isDone() ? Runnable::run : thread);
     }
 
     CompletableFuture<Issue> underALease() {
@@ -170,11 +177,11 @@ public final class Mints {
                   deadlineMs);
       return core.turns
           .call(Turns.Rank.MINT, decision)
-          .thenApply(
+          .thenApplyAsync(
               issued -> {
                 var name = new LoginName(signIn.principal(), issued.number());
                 String user = core.spell(name, device.platform());
-                CompletableFuture<?> kept = Stake.GRANT.record(core, "mint", record);
+                CompletableFuture<?> kept = Stake.GRANT.record(core, issued.deposited(), "mint", record);
                 return new Issue(
                     new MintedToken(
                         requireNonNull(token),
@@ -185,7 +192,7 @@ public final class Mints {
                     issued.deposited()
                         ? depositor.settleAfter(StoreCommand.Mint.depositId(serial), kept)
                         : kept);
-              });
+              }, thread);
     }
 
     /** If the shard may have minted, its record may say {@code ok}. This one then names it. */

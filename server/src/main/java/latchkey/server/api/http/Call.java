@@ -1,5 +1,6 @@
 package latchkey.server.api.http;
 
+import java.util.concurrent.Executor;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
@@ -38,11 +39,13 @@ public final class Call {
   private final long arrivedNanos;
   private final long ageMs;
   private final Stalls stalls;
+  private final Executor thread;
   private long bodyBytes;
   private String sender = "";
   private volatile boolean cameSlowly;
 
-  Call(HttpRequest head, InetSocketAddress peer, long arrivedNanos, Stalls stalls) {
+  Call(HttpRequest head, InetSocketAddress peer, long arrivedNanos, Stalls stalls, Executor thread) {
+ this.thread = thread;
     this.arrivedNanos = arrivedNanos;
     this.stalls = stalls;
     this.target = new QueryStringDecoder(head.uri());
@@ -53,6 +56,11 @@ public final class Call {
         !head.decoderResult().isSuccess() || HttpUtil.isTransferEncodingChunked(head)
             ? -1
             : HttpUtil.getContentLength(head, 0L);
+  }
+
+  /** The one that read the request, and will write the reply. */
+  public Executor thread() {
+    return thread;
   }
 
   /** An age that cannot be read may be any. */
