@@ -28,7 +28,7 @@ final class Allowance {
    * While the demand fits the capacity, a backlog is likely to pass, and may be this many times as
    * long. At one and a half times the capacity it may not.
    */
-  private static final double LENIENCE = 2.2;
+  private static final double LENIENCE = 1.6;
 
   /** A backlog that new work cannot correct is often a stall, and says less of the capacity. */
   private static final double WEIGHT_IF_VERY_LATE = 0.3;
@@ -59,6 +59,7 @@ final class Allowance {
   private final double leastPerS;
   private final Capacity capacity;
   private final UsualRate usual = new UsualRate();
+  private final Takeover takeover = new Takeover();
   private double perS = UNLIMITED_PER_S;
   private double demandPerS;
   private double credit;
@@ -148,7 +149,8 @@ final class Allowance {
     earlierBacklogMs = moved(earlierBacklogMs, (double) lastBacklogMs, elapsedMs / TREND_OVER_MS);
     lastBacklogMs = backlogMs.getAsLong();
     estimate(elapsedMs);
-    double usualPerS = usual.roomPerS(demandPerS);
+    double usualPerS =
+        Math.max(usual.roomPerS(demandPerS, capacity.confidence()), takeover.roomPerS(demandPerS));
     double share = share(Math.max(capacity.perS(), usualPerS));
     double measuredPerS = Math.min(share * capacity.roomPerS(), capacity.ceilingPerS());
     perS = Math.max(leastPerS, Math.max(measuredPerS, share * usualPerS));
@@ -164,7 +166,8 @@ final class Allowance {
     // Nobody saw the backlog between the steps. A gap while work waited was this process's pause.
     long seenMs = Math.min(elapsedMs, LONGEST_SEEN_MS);
     boolean prompt = lastBacklogMs < (capacity.confidence() > 0 ? FULL_MS : OVERLOADED_MS);
-    usual.note(taken * 1000.0 / elapsedMs, elapsedMs, seenMs, prompt, heldBack);
+    usual.note(taken * 1000.0 / elapsedMs, elapsedMs, prompt, heldBack);
+    takeover.note(taken, heldBack ? seenMs : elapsedMs, prompt, heldBack);
     if (prompt) {
       capacity.notePrompt(heldBack ? seenMs : elapsedMs, heldBack);
       return;

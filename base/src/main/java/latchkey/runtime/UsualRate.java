@@ -5,43 +5,35 @@ import static latchkey.runtime.Capacity.moved;
 /**
  * The rate of new work that a process carried before its backlog began. For one thread at a time.
  *
- * <p>A backlog that comes with no great rise in demand is most often a fault that passes, such as a change of
- * leader or the loss of a neighbour. What starts during it says little of the {@link Capacity}. So
- * such a demand counts as room until work has been held back for a while, and again as soon as the backlog is gone (P12).
- * See journal/a-neighbours-clients-are-no-flood.md.
+ * <p>A backlog that comes with no great rise in demand is most often a stall, such as a change of
+ * leader. The few that start during it say nothing of the {@link Capacity}. So the usual rate still
+ * counts as room until the backlog has lasted, and again as soon as it is gone (P12).
  */
 final class UsualRate {
   private static final double LEARNT_OVER_MS = 4000;
   private static final double FORGOTTEN_OVER_MS = 60_000;
 
-  /** A backlog that has held work back for longer than this is no passing one. */
-  private static final long PASSING_MS = 3000;
-
-  private static final long MOST_HELD_MS = 12_000;
+  /** Up to this confidence in the capacity, a backlog may be a stall. */
+  private static final double STALL_CONFIDENCE = 0.25;
 
   private static final long GONE_AFTER_MS = 300;
 
-  /** A lost neighbour's clients come here too, and those that were refused come again. */
+  /** Those that were refused come again, to this server and from the others. */
   private static final double MOST_DEMAND_TIMES = 3;
 
   private double perS;
   private long promptForMs;
 
-  /** How long a backlog has lately held work back. It fades sooner if a limit proves too low. */
-  private double heldMs;
-
-  /** Takes a stretch of time, in which work started at this rate. The backlog was seen for a part of it. */
-  void note(double startedPerS, long forMs, long seenMs, boolean prompt, boolean heldBack) {
+  /** Takes a stretch of time, in which work started at this rate. */
+  void note(double startedPerS, long forMs, boolean prompt, boolean heldBack) {
     promptForMs = prompt ? promptForMs + forMs : 0;
-    double gain = !heldBack ? -0.5 : prompt ? -1.5 : 1;
-    heldMs = Math.clamp(heldMs + gain * (heldBack ? seenMs : forMs), 0, MOST_HELD_MS);
     boolean isNews = prompt && (!heldBack || startedPerS > perS);
     perS = moved(perS, startedPerS, forMs / (isNews ? LEARNT_OVER_MS : FORGOTTEN_OVER_MS));
   }
 
   /** The least room that there is taken to be. */
-  double roomPerS(double demandPerS) {
-    boolean mayPass = heldMs < PASSING_MS || promptForMs >= GONE_AFTER_MS;
-    return mayPass && demandPerS <= MOST_DEMAND_TIMES * perS ? Math.max(perS, demandPerS) : 0;
+  double roomPerS(double demandPerS, double confidence) {
+    boolean mayBeAStall = confidence < STALL_CONFIDENCE || promptForMs >= GONE_AFTER_MS;
+    return mayBeAStall && demandPerS <= MOST_DEMAND_TIMES * perS ? perS : 0;
   }
 }

@@ -1,6 +1,5 @@
 package latchkey.runtime;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static latchkey.runtime.LoadModel.CAPACITY_PER_S;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import latchkey.runtime.LoadModel.Sessions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** P14's throttle in a closed loop, with a modelled CPU behind it. */
 class ControlLoopTest {
@@ -113,7 +113,8 @@ class ControlLoopTest {
     model.loseAServerAt(60);
     var earlier = during(46, 52, earlierSpeed, 1);
     var alone = during(60, 70, 0.51, 1);
-    var seconds = model.run(80, _ -> 0.6, atS -> earlier.applyAsDouble(atS) * alone.applyAsDouble(atS));
+    var seconds =
+        model.run(80, _ -> 0.6, atS -> earlier.applyAsDouble(atS) * alone.applyAsDouble(atS));
 
     assertThat(slowestMs(seconds.subList(60, 80))).isBetween(150L, 1000L);
     assertThat(refused(seconds.subList(60, 80))).isZero();
