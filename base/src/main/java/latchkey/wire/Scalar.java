@@ -1,19 +1,21 @@
 package latchkey.wire;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 /** The types that records are built from. */
 enum Scalar implements Shape {
-  LONG(long.class),
-  INT(int.class),
-  BOOLEAN(boolean.class),
-  TEXT(String.class),
-  BYTES(byte[].class),
-  LONGS(long[].class);
+  LONG(long.class, "number"),
+  INT(int.class, "integer"),
+  BOOLEAN(boolean.class, "flag"),
+  TEXT(String.class, "text"),
+  BYTES(byte[].class, "bytes"),
+  LONGS(long[].class, "longs");
 
   private final Class<?> type;
 
-  Scalar(Class<?> type) {
+  /** Its name in both {@link Sink} and {@link Source}. */
+  final String method;
+
+  Scalar(Class<?> type, String method) {
+    this.method = method;
     this.type = type;
   }
 
@@ -30,9 +32,9 @@ enum Scalar implements Shape {
   public void write(Sink sink, Object value) {
     switch (this) {
       case LONG -> sink.number((Long) value);
-      case INT -> sink.number((Integer) value);
-      case BOOLEAN -> sink.number((Boolean) value ? 1 : 0);
-      case TEXT -> sink.bytes(((String) value).getBytes(UTF_8));
+      case INT -> sink.integer((Integer) value);
+      case BOOLEAN -> sink.flag((Boolean) value);
+      case TEXT -> sink.text((String) value);
       case BYTES -> sink.bytes((byte[]) value);
       case LONGS -> sink.longs((long[]) value);
     }
@@ -54,8 +56,8 @@ enum Scalar implements Shape {
   public Object read(Source source) {
     return switch (this) {
       case LONG -> source.number();
-      case INT -> source.between(Integer.MIN_VALUE, Integer.MAX_VALUE);
-      case BOOLEAN -> source.between(0, 1) == 1;
+      case INT -> source.integer();
+      case BOOLEAN -> source.flag();
       case TEXT -> source.text();
       case BYTES -> source.bytes();
       case LONGS -> source.longs();

@@ -5,8 +5,11 @@ import java.lang.reflect.Type;
 import java.util.List;
 import java.util.Optional;
 
-/** How the values of one Java type are written and read. */
-interface Shape {
+/**
+ * How the values of one Java type are written and read. It is public only for the classes that
+ * {@link RecordCode} makes.
+ */
+public interface Shape {
   void write(Sink sink, Object value);
 
   Object read(Source source);
@@ -33,6 +36,28 @@ interface Shape {
       return new EnumShape(raw);
     }
     return raw.isSealed() ? new ChoiceShape(raw) : Scalar.of(raw);
+  }
+
+  /** For a component that came with this level. Below it, nothing is written or read. */
+  static Shape since(int level, Shape later) {
+    return new Shape() {
+      @Override
+      public void write(Sink sink, Object value) {
+        if (sink.level >= level) {
+          later.write(sink, value);
+        }
+      }
+
+      @Override
+      public Object read(Source source) {
+        return source.level() >= level ? later.read(source) : later.zero();
+      }
+
+      @Override
+      public Object zero() {
+        return later.zero();
+      }
+    };
   }
 
   private static Shape list(Shape element) {

@@ -1,11 +1,13 @@
 package latchkey.wire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
-/** A growing buffer of encoded values. */
-final class Sink {
-  private byte[] bytes = new byte[128];
+/** A growing buffer of encoded values. What is public is for {@link RecordCode}. */
+public final class Sink {
+  private byte[] bytes = new byte[256];
   private int length;
 
   /** The feature level that values are written at. */
@@ -24,7 +26,7 @@ final class Sink {
   }
 
   /** Seven bits a byte, low bits first; the sign goes in the lowest bit. */
-  void number(long value) {
+  public void number(long value) {
     reserve(10);
     long rest = (value << 1) ^ (value >> 63);
     for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
@@ -33,7 +35,19 @@ final class Sink {
     bytes[length++] = (byte) rest;
   }
 
-  void bytes(byte[] value) {
+  public void integer(int value) {
+    number(value);
+  }
+
+  public void flag(boolean value) {
+    number(value ? 1 : 0);
+  }
+
+  public void text(String value) {
+    bytes(value.getBytes(UTF_8));
+  }
+
+  public void bytes(byte[] value) {
     number(value.length);
     reserve(value.length);
     System.arraycopy(value, 0, bytes, length, value.length);
@@ -48,7 +62,7 @@ final class Sink {
     length += more;
   }
 
-  void longs(long[] values) {
+  public void longs(long[] values) {
     number(values.length);
     reserve(values.length * Long.BYTES);
     ByteBuffer.wrap(bytes).position(length).asLongBuffer().put(values);

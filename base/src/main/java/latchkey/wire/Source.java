@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
-/** Reads what a {@link Sink} wrote. No count can ask for more than the input holds. */
-final class Source {
+/**
+ * Reads what a {@link Sink} wrote. No count can ask for more than the input holds. What is public
+ * is for {@link RecordCode}.
+ */
+public final class Source {
   private final byte[] bytes;
   private int at;
   private int level;
@@ -35,7 +38,7 @@ final class Source {
     return level;
   }
 
-  long number() {
+  public long number() {
     long raw = 0;
     for (int shift = 0; shift < Long.SIZE && at < bytes.length; shift += 7) {
       byte next = bytes[at++];
@@ -73,19 +76,27 @@ final class Source {
     return count;
   }
 
-  byte[] bytes() {
+  public int integer() {
+    return between(Integer.MIN_VALUE, Integer.MAX_VALUE);
+  }
+
+  public boolean flag() {
+    return between(0, 1) == 1;
+  }
+
+  public byte[] bytes() {
     int length = count(1);
     at += length;
     return Arrays.copyOfRange(bytes, at - length, at);
   }
 
-  String text() {
+  public String text() {
     int length = count(1);
     at += length;
     return new String(bytes, at - length, length, UTF_8);
   }
 
-  long[] longs() {
+  public long[] longs() {
     var values = new long[count(Long.BYTES)];
     ByteBuffer.wrap(bytes).position(at).asLongBuffer().get(values);
     at += values.length * Long.BYTES;

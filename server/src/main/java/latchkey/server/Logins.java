@@ -253,7 +253,8 @@ public final class Logins {
     } else if (refusal != null) {
       core.audit.note("redeem", fields);
     } else {
-      CompletableFuture<?> kept = Stake.LOGIN.record(core, redemption.deposited(), "redeem", fields);
+      CompletableFuture<?> kept =
+          Stake.LOGIN.record(core, redemption.deposited(), "redeem", fields);
       if (token != null && redemption.deposited()) {
         long id = StoreCommand.Redeem.depositId(token.hash());
         kept = core.depositorOf(token.shard()).settleAfter(id, kept);
@@ -295,7 +296,9 @@ public final class Logins {
     return asker.auditFields(
         "outcome",
         outcome,
-        redemption.refusal().isEmpty() && !redemption.resend() ? asker.user() : core.loggable(asker.user()),
+        redemption.refusal().isEmpty() && !redemption.resend()
+            ? asker.user()
+            : core.loggable(asker.user()),
         "protocol",
         asker.protocol(),
         "token",

@@ -1,6 +1,5 @@
 package latchkey.server;
 
-import java.util.concurrent.Executor;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import latchkey.feed.Eras;
 import latchkey.feed.View;
@@ -60,7 +60,8 @@ public final class Mints {
   }
 
   /** Whatever does not need the loop runs on the caller's {@code thread}. */
-  public CompletableFuture<MintedToken> mint(String credential, String device, String source, Executor thread) {
+  public CompletableFuture<MintedToken> mint(
+      String credential, String device, String source, Executor thread) {
     SignIn signIn = SignIn.verify(credential, core.keyring).orElse(null);
     String name = Names.fold(device);
     String[] fields = {
@@ -126,13 +127,14 @@ public final class Mints {
     CompletableFuture<Issue> inTurn() {
       CompletableFuture<Boolean> turn = throttle.enter(signIn.principal());
       return turn.thenComposeAsync(
-              admitted -> {
-                if (!admitted) {
-                  return failedFuture(shed);
-                }
-                latestMs = core.loop.monotonicMs() + Core.HOLD_MS + TIMEOUT_MS;
-                return underALease();
-              }, turn.isDone() ? Runnable::run : thread);
+          admitted -> {
+            if (!admitted) {
+              return failedFuture(shed);
+            }
+            latestMs = core.loop.monotonicMs() + Core.HOLD_MS + TIMEOUT_MS;
+            return underALease();
+          },
+          turn.isDone() ? Runnable::run : thread);
     }
 
     CompletableFuture<Issue> underALease() {
@@ -181,7 +183,8 @@ public final class Mints {
               issued -> {
                 var name = new LoginName(signIn.principal(), issued.number());
                 String user = core.spell(name, device.platform());
-                CompletableFuture<?> kept = Stake.GRANT.record(core, issued.deposited(), "mint", record);
+                CompletableFuture<?> kept =
+                    Stake.GRANT.record(core, issued.deposited(), "mint", record);
                 return new Issue(
                     new MintedToken(
                         requireNonNull(token),
@@ -192,7 +195,8 @@ public final class Mints {
                     issued.deposited()
                         ? depositor.settleAfter(StoreCommand.Mint.depositId(serial), kept)
                         : kept);
-              }, thread);
+              },
+              thread);
     }
 
     /** If the shard may have minted, its record may say {@code ok}. This one then names it. */

@@ -68,7 +68,9 @@ record CredentialEndpoints(Broker broker) {
     String credential = call.bearer();
     String device = StreamedJson.strings(call.body(), TOKEN_FIELDS).get("device");
     return tellingOfACut(
-        broker.mints().mint(credential, Specs.required(device, "device"), call.source(), call.thread()),
+        broker
+            .mints()
+            .mint(credential, Specs.required(device, "device"), call.source(), call.thread()),
         Refusal.NO_ROLE);
   }
 

@@ -1,6 +1,5 @@
 package latchkey.server.api.http;
 
-import java.util.concurrent.Executor;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
@@ -15,6 +14,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import latchkey.api.RequestAge;
 import latchkey.model.Refused;
@@ -44,8 +44,9 @@ public final class Call {
   private String sender = "";
   private volatile boolean cameSlowly;
 
-  Call(HttpRequest head, InetSocketAddress peer, long arrivedNanos, Stalls stalls, Executor thread) {
- this.thread = thread;
+  Call(
+      HttpRequest head, InetSocketAddress peer, long arrivedNanos, Stalls stalls, Executor thread) {
+    this.thread = thread;
     this.arrivedNanos = arrivedNanos;
     this.stalls = stalls;
     this.target = new QueryStringDecoder(head.uri());

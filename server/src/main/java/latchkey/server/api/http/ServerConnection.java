@@ -148,7 +148,13 @@ final class ServerConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void begin(HttpRequest head) {
-    var call = new Call(head, (InetSocketAddress) channel.remoteAddress(), arrivedNanos, stalls, channel.eventLoop());
+    var call =
+        new Call(
+            head,
+            (InetSocketAddress) channel.remoteAddress(),
+            arrivedNanos,
+            stalls,
+            channel.eventLoop());
     keepAlive = head.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(head);
     if (!head.decoderResult().isSuccess()) {
       refuseMalformed(call);
