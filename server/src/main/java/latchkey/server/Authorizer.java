@@ -88,7 +88,7 @@ public final class Authorizer {
     Line line = asker.line();
     long nowMs = core.loop.monotonicMs();
     LineCache.Entry live = core.lease.standing().serves() ? cache.get(line, nowMs) : null;
-    Estate estate = core.view().estate();
+    Estate estate = core.foresight.estate();
     Rights rights = live == null ? null : live.rights(estate, asker);
     if (live == null || rights == null) {
       return later(asker, command);
@@ -171,7 +171,7 @@ public final class Authorizer {
   }
 
   private @Nullable Rights rightsOn(Line line) {
-    return core.view().estate().rights(line.user(), line.device());
+    return core.foresight.estate().rights(line.user(), line.device());
   }
 
   private LineReads readsOf(Device device) {
@@ -189,8 +189,9 @@ public final class Authorizer {
   /** No login exists yet, and a yes opens nothing: the device still asks for a token. */
   private Authorization lookUp(Line line) {
     Refusal lockedHere = core.localLocks().against(line);
+    lockedHere = lockedHere != null ? lockedHere : core.foresight.lockOn(line);
     View view = core.view();
-    Rights rights = view.estate().rights(line.user(), line.device());
+    Rights rights = rightsOn(line);
     if (rights != null && lockedHere != null) {
       return new Authorization.Deny(lockedHere);
     }

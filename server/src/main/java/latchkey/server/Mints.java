@@ -152,8 +152,11 @@ public final class Mints {
 
     CompletableFuture<Issue> atItsHome() {
       core.localLocks().checkClear(signIn.principal(), deviceName);
+      Refusal refusal = core.foresight.againstUse(signIn, core.lease.timeMs());
+      if (refusal == null) {
+        core.foresight.checkMint(signIn.principal(), deviceName);
+      }
       View view = core.view();
-      Refusal refusal = view.againstUse(signIn, core.lease.timeMs());
       Device device = view.estate().devices().get(deviceName);
       if (refusal != null || device == null) {
         throw new Refused(refusal != null ? refusal : Refusal.NO_ROLE);
