@@ -487,6 +487,7 @@ components:
       required: [device]
       properties:
         device: {type: string}
+        stand_in: {type: boolean, description: "Mint in this server's region if the device's own cannot be reached. Send it once no server of that region answers."}
     TokenReply:
       type: object
       required: [token, id, user, expires_at]
@@ -496,6 +497,7 @@ components:
         user: {type: string, description: The name to log in under.}
         expires_at: {type: string, format: date-time}
         standing_user: {type: string, description: "The name under which all of the principal's tokens for the device work, until its next revocation. Absent below feature level 5."}
+        stand_in: {type: string, description: "The region that keeps the token in place of the device's own. The token then works only under user."}
     MarksRequest:
       type: object
       required: [request_id, marks]
@@ -1053,6 +1055,7 @@ components:
         mark_index: {type: integer}
         confirmation_age_ms: {type: integer, description: The ceiling while this server knows of no confirmation.}
         audit_room: {type: string, enum: [ok, low, full], description: "The room on the region's audit disks. When it is full, new sign-ins, mints and changes are refused."}
+        region: {type: string}
     ClusterReply:
       type: object
       required: [seen_from, regions]
@@ -1122,6 +1125,7 @@ components:
         outcome: {type: string, enum: [refused, unknown]}
         errors: {type: array, items: {$ref: "#/components/schemas/Flaw"}}
         cut: {type: boolean, description: "The server is cut off, and the key, device, grant or unlock that it lacks may be newer than the cut."}
+        device_region: {type: string, description: "On a mint, the other region that serves the device and has not answered. Try its servers, and then ask for a stand-in."}
     Flaw:
       type: object
       required: [pointer, detail]

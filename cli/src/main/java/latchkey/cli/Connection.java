@@ -24,6 +24,7 @@ final class Connection implements AutoCloseable {
   private final @Nullable String key;
   private final HttpsTransport transport;
   private final Client client;
+  private final KnownRegions known;
   private Path signInFolder = SavedSignIn.folder();
 
   Connection(List<URI> servers, Path ca, @Nullable String key) throws IOException {
@@ -31,7 +32,8 @@ final class Connection implements AutoCloseable {
     this.ca = ca;
     this.key = key;
     transport = new HttpsTransport(ca, 1);
-    client = new Client(transport, servers).beginningNow();
+    known = new KnownRegions(ca);
+    client = new Client(transport, servers).knowing(known.regions()).beginningNow();
   }
 
   /**
@@ -124,6 +126,7 @@ final class Connection implements AutoCloseable {
 
   @Override
   public void close() {
+    known.save();
     transport.close();
   }
 }

@@ -51,6 +51,7 @@ record JobTokens(KeptSignIn kept, Supplier<SignInReply> signIn) {
   /** For when the next run may have another sign-in. */
   private static TokenReply underTheStandingName(TokenReply token) {
     String user = requireNonNullElse(token.standingUser(), token.user());
-    return new TokenReply(token.token(), token.id(), user, token.expiresAt(), token.standingUser());
+    return new TokenReply(
+        token.token(), token.id(), user, token.expiresAt(), token.standingUser(), token.standIn());
   }
 }

@@ -42,6 +42,11 @@ final class TokenCommand implements Callable<Integer> {
   }
 
   private static Optional<String> noteOnTheName(TokenReply token) {
+    if (token.standIn() != null) {
+      return Optional.of(
+          "Log in as %s. The device's region does not answer, so %s stands in."
+              .formatted(token.user(), token.standIn()));
+    }
     return Optional.of(token.user()).filter(LoginName::hasSuffix).map("Log in as %s."::formatted);
   }
 

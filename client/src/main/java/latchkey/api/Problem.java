@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param outcome on a change that was not saved, whether it may still apply
  * @param errors on an invalid change, what is wrong with which record
  * @param cut true if this server is cut off, and one with newer changes may not refuse
+ * @param deviceRegion on a mint, the other region that serves the device and has not answered
  */
 public record Problem(
     String title,
@@ -19,7 +20,8 @@ public record Problem(
     String detail,
     @Nullable Outcome outcome,
     @Nullable List<Flaw> errors,
-    @Nullable Boolean cut) {
+    @Nullable Boolean cut,
+    @Nullable String deviceRegion) {
   public Problem(
       String title,
       int status,
@@ -27,7 +29,7 @@ public record Problem(
       String detail,
       @Nullable Outcome outcome,
       @Nullable List<Flaw> errors) {
-    this(title, status, code, detail, outcome, errors, null);
+    this(title, status, code, detail, outcome, errors, null, null);
   }
 
   /**

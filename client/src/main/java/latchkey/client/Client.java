@@ -10,6 +10,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +23,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import latchkey.api.AuditQuery;
 import latchkey.api.AuditReply;
 import latchkey.api.BackupReply;
@@ -53,7 +57,6 @@ import latchkey.api.SignInRequest;
 import latchkey.api.StatusReply;
 import latchkey.api.SubjectKind;
 import latchkey.api.TokenReply;
-import latchkey.api.TokenRequest;
 import latchkey.api.UpgradeRequest;
 import latchkey.api.WhoamiReply;
 import latchkey.client.Transport.Request;
@@ -65,13 +68,16 @@ import tools.jackson.core.JacksonException;
  * Calls the API of any of several servers. It keeps to one, and moves on when that one gives no
  * answer, a 5xx, or a refusal that a cut may have made untrue. A call tries each server once. If it
  * is told to wait, or is turned away before its handshake, it goes round again after a wait, for as
- * long as its timeout allows.
+ * long as its timeout allows. Servers that were lately silent are tried last, and a mint asks for a
+ * stand-in once no server of its device's region serves.
  *
  * <p>A future fails with {@link ProblemException} or {@link NoAnswerException}. That of a change
  * completes with its outcome instead, unless the request itself is wrong or not allowed. Safe for
  * any thread.
  */
 public final class Client {
+  static final String FOREIGN_REPLY = "foreign_reply";
+
   private static final Duration BULK_TIMEOUT = Duration.ofMinutes(5);
 
   /** How long a search may wait for the records of a server or a member that has just died. */
@@ -81,6 +87,8 @@ public final class Client {
   private final List<URI> servers;
   private final Duration timeout;
   private final OptionalLong begunNanos;
+  private final Regions regions;
+  private final RollCall rollCall;
   private volatile int preferred;
 
   public Client(Transport transport, List<URI> servers) {
@@ -89,11 +97,20 @@ public final class Client {
 
   /** The timeout is for one attempt. Changes of the estate get five minutes. */
   public Client(Transport transport, List<URI> servers, Duration timeout) {
-    this(transport, servers, timeout, OptionalLong.empty());
+    this(
+        transport,
+        servers,
+        timeout,
+        OptionalLong.empty(),
+        new Regions(Regions.Saved.NOTHING, InstantSource.system()));
   }
 
   private Client(
-      Transport transport, List<URI> servers, Duration timeout, OptionalLong begunNanos) {
+      Transport transport,
+      List<URI> servers,
+      Duration timeout,
+      OptionalLong begunNanos,
+      Regions regions) {
     if (servers.isEmpty()) {
       throw new IllegalArgumentException("a client needs at least one server");
     }
@@ -101,6 +118,8 @@ public final class Client {
     this.servers = List.copyOf(servers);
     this.timeout = timeout;
     this.begunNanos = begunNanos;
+    this.regions = regions;
+    rollCall = new RollCall(transport, this.servers, regions);
   }
 
   /**
@@ -108,7 +127,12 @@ public final class Client {
    * sign-in and then an unlock, where a wait for the first makes the second late.
    */
   public Client beginningNow() {
-    return new Client(transport, servers, timeout, OptionalLong.of(System.nanoTime()));
+    return new Client(transport, servers, timeout, OptionalLong.of(System.nanoTime()), regions);
+  }
+
+  /** A client that starts from what an earlier one learnt, and adds to it. */
+  public Client knowing(Regions known) {
+    return new Client(transport, servers, timeout, begunNanos, known);
   }
 
   public static String newRequestId() {
@@ -116,11 +140,26 @@ public final class Client {
   }
 
   public CompletableFuture<SignInReply> signIn(SignInRequest request) {
-    return call(post("/v1/sign-ins", null, request), SignInReply.class);
+    Request post = aged(post("/v1/sign-ins", null, request));
+    return rounds(
+        () -> Round.inTurn(inOrder(), it -> rollCall.sendWhileItLives(it, post)),
+        SignInReply.class,
+        _ -> {},
+        timeout.toMillis());
   }
 
   public CompletableFuture<TokenReply> mint(String credential, String device) {
-    return call(post("/v1/tokens", credential, new TokenRequest(device)), TokenReply.class);
+    return rounds(
+        () ->
+            new MintRound(
+                rollCall,
+                regions,
+                inOrder(),
+                device,
+                body -> aged(post("/v1/tokens", credential, body))),
+        TokenReply.class,
+        _ -> {},
+        timeout.toMillis());
   }
 
   /** It tells no age: it changes nothing, and only a caller who still waits gets the invitation. */
@@ -296,7 +335,7 @@ public final class Client {
             doubt.set(failure);
           }
         };
-    return rounds(request, ChangeReply.class, noteDoubt, timeout.toMillis())
+    return rounds(inTurn(request), ChangeReply.class, noteDoubt, timeout.toMillis())
         .exceptionallyCompose(
             thrown -> {
               RuntimeException failure = unwrap(thrown);
@@ -331,16 +370,35 @@ public final class Client {
   }
 
   private <T> CompletableFuture<T> call(Request request, Class<T> reply) {
-    return rounds(request, reply, _ -> {}, timeout.toMillis());
+    return rounds(inTurn(request), reply, _ -> {}, timeout.toMillis());
+  }
+
+  private Supplier<Round> inTurn(Request request) {
+    return () -> Round.inTurn(inOrder(), it -> rollCall.send(it, aged(request)));
+  }
+
+  private Request aged(Request request) {
+    return begunNanos.isPresent() && request.begunNanos().isPresent()
+        ? request.begunAt(begunNanos)
+        : request;
+  }
+
+  private List<URI> inOrder() {
+    var order = new ArrayList<>(servers);
+    Collections.rotate(order, -preferred);
+    return regions.silentLast(order);
   }
 
   /**
    * Each wait is up to half as long again as was asked, so that a crowd does not return at once.
    */
   private <T> CompletableFuture<T> rounds(
-      Request request, Class<T> reply, Consumer<RuntimeException> onFailure, long leftMs) {
+      Supplier<Round> rounds, Class<T> reply, Consumer<RuntimeException> onFailure, long leftMs) {
     long startNs = System.nanoTime();
-    return attempt(request, reply, preferred, servers.size(), false, onFailure)
+    Round round = rounds.get();
+    return round
+        .next(null)
+        .thenCompose(first -> attempt(round, first.orElseThrow(), reply, false, onFailure))
         .exceptionallyCompose(
             thrown -> {
               long askedMs = 1000L * waitAskedS(unwrap(thrown));
@@ -348,7 +406,7 @@ public final class Client {
               long thenLeftMs = leftMs - NANOSECONDS.toMillis(System.nanoTime() - startNs) - waitMs;
               return askedMs == 0 || thenLeftMs <= 0
                   ? failedFuture(thrown)
-                  : completedFuture(request)
+                  : completedFuture(rounds)
                       .thenComposeAsync(
                           same -> rounds(same, reply, onFailure, thenLeftMs),
                           delayedExecutor(waitMs, MILLISECONDS));
@@ -360,16 +418,14 @@ public final class Client {
    *     leave it only for one that decides
    */
   private <T> CompletableFuture<T> attempt(
-      Request request,
+      Round round,
+      Round.Try sent,
       Class<T> reply,
-      int server,
-      int serversLeft,
       boolean secondOpinion,
       Consumer<RuntimeException> onFailure) {
-    boolean isOlder = begunNanos.isPresent() && request.begunNanos().isPresent();
-    return transport
-        .send(servers.get(server), isOlder ? request.begunAt(begunNanos) : request)
-        .thenApply(response -> read(servers.get(server), response, reply))
+    int server = servers.indexOf(sent.server());
+    return sent.response()
+        .thenApply(response -> read(sent.server(), response, reply))
         .whenComplete(
             (_, thrown) -> {
               if (secondOpinion && (thrown == null || isAVerdict(unwrap(thrown)))) {
@@ -383,16 +439,16 @@ public final class Client {
               if (isAVerdict(failure)) {
                 return failedFuture(failure);
               }
-              int next = (server + 1) % servers.size();
               boolean stays = secondOpinion || isFromACut(failure);
               if (!stays) {
-                preferred = next;
+                preferred = (server + 1) % servers.size();
               }
-              return serversLeft == 1
-                  ? failedFuture(failure)
-                  : attempt(request, reply, next, serversLeft - 1, stays, onFailure)
-                      .exceptionallyCompose(
-                          later -> failedFuture(moreTelling(failure, unwrap(later))));
+              return round
+                  .next(failure)
+                  .thenCompose(
+                      next ->
+                          attempt(round, next.orElseThrow(() -> failure), reply, stays, onFailure))
+                  .exceptionallyCompose(later -> failedFuture(moreTelling(failure, unwrap(later))));
             });
   }
 
@@ -428,7 +484,7 @@ public final class Client {
   }
 
   /** A proxy in front of the servers may answer in words of its own, whatever the status. */
-  private static <T> T read(URI server, Response response, Class<T> reply) {
+  static <T> T read(URI server, Response response, Class<T> reply) {
     int status = response.status();
     if (status == 200) {
       return parse(response, reply)
@@ -438,7 +494,7 @@ public final class Client {
     throw new ProblemException(
         parse(response, Problem.class)
             .filter(problem -> problem.status() == status)
-            .orElse(new Problem(title, status, "foreign_reply", title, null, null)),
+            .orElse(new Problem(title, status, FOREIGN_REPLY, title, null, null)),
         response.retryAfterS());
   }
 

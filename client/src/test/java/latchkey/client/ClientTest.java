@@ -214,7 +214,8 @@ class ClientTest {
           completedFuture(
               new Response(
                   403,
-                  Json.write(new Problem("title", 403, "code", "in a cut", null, null, true))));
+                  Json.write(
+                      new Problem("title", 403, "code", "in a cut", null, null, true, null))));
       case IS_DOWN -> failedFuture(new NoAnswerException(server, false, "refused"));
       case HANGS -> failedFuture(new NoAnswerException(server, true, "no answer"));
       case IS_A_BROKEN_PROXY -> completedFuture(new Response(503, "<html>".getBytes(UTF_8)));

@@ -81,6 +81,16 @@ public record Layout(List<Region> regions, Growths growths) {
     return new Shard(region, growths.homeOf(device, region, regions.get(region).shards()));
   }
 
+  /** The shard that has what this region keeps under the device's name. */
+  public Shard homeIn(int region, String device) {
+    return homeOf(device, regions.get(region).name());
+  }
+
+  /** The shard that judges this line of the device: a stand-in's, if its name says so. */
+  public Shard holderOf(Device device, Line line) {
+    return line.standIn() < 0 ? homeOf(device) : homeIn(line.standIn(), device.name());
+  }
+
   public int shardsIn(int region) {
     Growth latest = growths.latestIn(region);
     return latest == null ? regions.get(region).shards() : latest.to();

@@ -43,6 +43,16 @@ public record Line(
     return new LoginName(user, number);
   }
 
+  /** See {@link LoginName#standIn}. */
+  public int standIn() {
+    return Tags.regionIn(number);
+  }
+
+  /** Whether a stand-in may keep a login on it, though its name names no region. */
+  public boolean mayBeKeptAnywhere() {
+    return kind == LineKind.UNASKED && standIn() < 0;
+  }
+
   public boolean isOverRadius() {
     return kind == LineKind.UNASKED && port.startsWith(RADIUS);
   }

@@ -124,6 +124,16 @@ public record LoginName(String principal, long number) {
     return isSignInTag(number);
   }
 
+  /** This sign-in name, for logins that a region keeps in place of their device's own. */
+  public LoginName heldIn(int region) {
+    return new LoginName(principal, Tags.heldIn(number, region));
+  }
+
+  /** The place in the layout of the region that stands in under this name, or -1. */
+  public int standIn() {
+    return Tags.regionIn(number);
+  }
+
   public boolean isAbbreviated() {
     return number != 0 && principal.indexOf('+') > 0;
   }

@@ -5,7 +5,7 @@ package latchkey.model;
  *
  * <p>The last is a letter, so that no tag reads as one of the numbers that names had below feature
  * level 5. That letter also tells the kind, which leaves 39 bits of hash for a sign-in's tag and 37
- * for a standing one.
+ * for a standing one. A stand-in's tag is a sign-in's that also names a region, and keeps 34.
  */
 final class Tags {
   static final int LENGTH = 8;
@@ -20,6 +20,10 @@ final class Tags {
   private static final int FIRST_STANDING_LETTER = Token.ALPHABET.indexOf('w');
   private static final int STANDING_LETTERS = 4;
 
+  private static final int FIRST_STAND_IN_LETTER = Token.ALPHABET.indexOf('t');
+  private static final int STAND_IN_LETTERS = 2;
+  private static final long REGION_BITS = 3L << BITS_PER_CHARACTER;
+
   private Tags() {}
 
   static long ofSignIn(long hash) {
@@ -30,12 +34,26 @@ final class Tags {
     return FLAG | (hash & ALL_BUT_LAST) | (FIRST_STANDING_LETTER + (hash & (STANDING_LETTERS - 1)));
   }
 
+  static long heldIn(long ofASignIn, int region) {
+    long letter = FIRST_STAND_IN_LETTER + (ofASignIn & (STAND_IN_LETTERS - 1));
+    return (ofASignIn & ~(REGION_BITS | LAST)) | ((long) region << BITS_PER_CHARACTER) | letter;
+  }
+
+  /** The region that a stand-in's tag names, or -1. */
+  static int regionIn(long number) {
+    long letter = (number & LAST) - FIRST_STAND_IN_LETTER;
+    int region = (int) ((number & REGION_BITS) >> BITS_PER_CHARACTER);
+    return isTag(number) && 0 <= letter && letter < STAND_IN_LETTERS && region < Layout.REGIONS
+        ? region
+        : -1;
+  }
+
   static boolean isTag(long number) {
     return number >= FLAG;
   }
 
   static boolean isOfASignIn(long number) {
-    return isTag(number) && (number & LAST) < SIGN_IN_LETTERS;
+    return isTag(number) && ((number & LAST) < SIGN_IN_LETTERS || regionIn(number) >= 0);
   }
 
   static String text(long tag) {

@@ -261,6 +261,7 @@ class ReportTest {
     drill.standing("backup").logIn(Script.LINUX, 20).command(21, YES).command(40, NO);
     drill.logIn(Script.LINUX, 20).command(21, YES);
     drill.revoke(drill.logIn(IOS, 20).command(21, YES).command(40, NO), 30);
+    drill.revoke(drill.token(Script.LINUX, 20), 31);
 
     assertThat(json().at("/ended_shells/linux/share").asDouble()).isEqualTo(0.5);
     assertThat(json().at("/ended_shells/ios/ended").asLong()).isZero();

@@ -40,6 +40,7 @@ record StatusEndpoints(
               json.writeNumberProperty("mark_index", status.markIndex());
               json.writeNumberProperty("confirmation_age_ms", status.confirmationAgeMs());
               json.writeStringProperty("audit_room", broker.audit().room().label());
+              json.writeStringProperty("region", broker.region());
             }));
   }
 

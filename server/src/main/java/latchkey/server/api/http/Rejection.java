@@ -47,7 +47,16 @@ public final class Rejection extends RuntimeException {
   public static Rejection inACut(Refused refused) {
     Problem plain = of(refused, null).problem;
     return new Rejection(
-        new Problem(plain.title(), plain.status(), plain.code(), plain.detail(), null, null, true));
+        new Problem(
+            plain.title(), plain.status(), plain.code(), plain.detail(), null, null, true, null));
+  }
+
+  /** For a mint whose device is in another region, which has not answered. */
+  public static Rejection forWantOf(String region, Refused refused) {
+    Problem plain = of(refused, null).problem;
+    return new Rejection(
+        new Problem(
+            plain.title(), plain.status(), plain.code(), plain.detail(), null, null, null, region));
   }
 
   public static Rejection of(Refused refused, @Nullable Outcome outcome) {
@@ -77,6 +86,9 @@ public final class Rejection extends RuntimeException {
     }
     if (problem.cut() != null) {
       json.writeBooleanProperty("cut", problem.cut());
+    }
+    if (problem.deviceRegion() != null) {
+      json.writeStringProperty("device_region", problem.deviceRegion());
     }
     if (problem.errors() != null) {
       json.writeArrayPropertyStart("errors");

@@ -56,6 +56,12 @@ public final class StreamedJson {
 
   /** Reads an object whose fields are strings with these names. A null counts as absent. */
   public static Map<String, String> strings(InputStream body, List<String> names) {
+    return strings(body, names, List.of());
+  }
+
+  /** The same, but some of the names are of flags, which read as "true" or "false". */
+  public static Map<String, String> strings(
+      InputStream body, List<String> names, List<String> flags) {
     try (JsonParser json = FACTORY.createParser(ObjectReadContext.empty(), body)) {
       if (json.nextToken() != JsonToken.START_OBJECT) {
         throw Refused.invalid("The body must be a JSON object.");
@@ -66,9 +72,12 @@ public final class StreamedJson {
           throw Refused.invalid("The only fields here are " + String.join(", ", names) + ".");
         }
         JsonToken value = json.nextToken();
+        boolean fits = flags.contains(name) ? value.isBoolean() : value == JsonToken.VALUE_STRING;
         if (value != JsonToken.VALUE_NULL
-            && (value != JsonToken.VALUE_STRING || fields.put(name, json.getString()) != null)) {
-          throw Refused.invalid("'" + name + "' must be a string, given once.");
+            && (!fits || fields.put(name, json.getString()) != null)) {
+          throw Refused.invalid(
+              "'%s' must be %s, given once."
+                  .formatted(name, flags.contains(name) ? "true or false" : "a string"));
         }
       }
       if (json.nextToken() != null) {
