@@ -11,7 +11,9 @@ import java.util.function.LongSupplier;
  * <p>The thread itself calls {@link #tick} while it has connections, and any thread may ask.
  */
 final class Stalls {
-  static final long TICK_MS = 50;
+  /** Each tick is a wake-up, which is most of what an idle connection costs. */
+  static final long TICK_MS = 150;
+
   private static final long STALL_NANOS = MILLISECONDS.toNanos(300);
 
   /** By then the thread has read the first bytes of every request that waited. */
