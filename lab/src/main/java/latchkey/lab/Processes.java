@@ -26,6 +26,9 @@ final class Processes {
   private final LabFolder folder;
   private final Map<String, Handicaps> handicaps = new ConcurrentHashMap<>();
 
+  /** A drill asks for every process four times a second. None is launched again while it runs. */
+  private final Map<String, Pid> lastSeen = new ConcurrentHashMap<>();
+
   Processes(LabFolder folder) {
     this.folder = folder;
   }
@@ -49,9 +52,16 @@ final class Processes {
 
   /** Present while the process runs or is paused. */
   Optional<Pid> pid(String id) {
-    return Files.exists(pidFile(id))
-        ? Optional.of(JsonFiles.read(pidFile(id), Pid.class)).filter(Pid::running)
-        : Optional.empty();
+    Pid known = lastSeen.get(id);
+    if (known != null && known.running()) {
+      return Optional.of(known);
+    }
+    Optional<Pid> filed =
+        Files.exists(pidFile(id))
+            ? Optional.of(JsonFiles.read(pidFile(id), Pid.class)).filter(Pid::running)
+            : Optional.empty();
+    filed.ifPresent(pid -> lastSeen.put(id, pid));
+    return filed;
   }
 
   Path log(String id) {

@@ -8,18 +8,22 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import latchkey.config.LabFile;
 import latchkey.lab.Folders;
 
 /** Each process's state on disk (a data directory, or a server's snapshots) and an earlier copy. */
 final class Disks {
   private final Map<String, Path> folders = new HashMap<>();
+  private final Set<String> servers = new HashSet<>();
   private final Path copies;
 
   Disks(LabFile lab, Path copies) {
     this.copies = copies;
+    lab.servers().forEach(server -> servers.add(server.id()));
     for (LabFile.Region region : lab.regions()) {
       folders.put(region.directory().id(), Path.of(region.directory().dataDir()));
       region.stores().forEach(store -> folders.put(store.id(), Path.of(store.dataDir())));
@@ -28,7 +32,7 @@ final class Disks {
   }
 
   void keepCopy(String id) {
-    copy(folder(id), copies.resolve(id));
+    copy(folder(id), copies.resolve(id), servers.contains(id));
   }
 
   void wipe(String id) {
@@ -43,18 +47,21 @@ final class Disks {
 
   void rollBack(String id) {
     wipe(id);
-    copy(copies.resolve(id), folder(id));
+    copy(copies.resolve(id), folder(id), servers.contains(id));
   }
 
   private Path folder(String id) {
     return requireNonNull(folders.get(id));
   }
 
-  private static void copy(Path from, Path to) {
+  /** A server never changes a finished snapshot, so a link is as good as gigabytes of copies. */
+  private static void copy(Path from, Path to, boolean ofAServer) {
     try {
       if (Files.isDirectory(from)) {
         Files.createDirectories(to);
-        children(from).forEach(child -> copy(child, to.resolve(from.relativize(child))));
+        children(from).forEach(child -> copy(child, to.resolve(from.relativize(child)), ofAServer));
+      } else if (ofAServer && from.toString().endsWith(".snapshot")) {
+        Files.createLink(to, from);
       } else {
         Files.copy(from, to);
       }
