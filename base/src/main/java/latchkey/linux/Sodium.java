@@ -29,7 +29,6 @@ public final class Sodium {
   private static final int KEY_BYTES = 32;
   private static final int NONCE_BYTES = 12;
   private static final int TAG_BYTES = 16;
-  private static final int HASH_BYTES = 32;
   private static final @Nullable SymbolLookup LIBRARY = load();
 
   /** Each function has a class of its own, so that it is linked only when it is needed. */
@@ -58,7 +57,6 @@ public final class Sodium {
   }
 
   private static final class Sealing {
-    static final MethodHandle HMAC = linkWithNumbers("crypto_auth_hmacsha256", 4);
     static final MethodHandle SEAL = linkWithNumbers("crypto_aead_aes256gcm_encrypt", 9);
   }
 
@@ -135,54 +133,38 @@ public final class Sodium {
   }
 
   /**
-   * Makes what {@link #openAesGcm} opens. The nonce is the start of the HMAC-SHA-256 of the label
-   * and the plain text.
+   * Makes what {@link #openAesGcm} opens.
    *
+   * @param box has the nonce at {@code start}
    * @return false if this machine cannot
    */
   public static boolean sealAesGcm(
-      byte[] key,
-      byte[] nonceKey,
-      byte[] label,
-      byte[] context,
-      byte[] plain,
-      byte[] box,
-      int start) {
-    assert key.length == KEY_BYTES && nonceKey.length == KEY_BYTES;
-    assert box.length - start == NONCE_BYTES + plain.length + TAG_BYTES;
+      byte[] key, byte[] context, byte[] plain, byte[] box, int start) {
+    assert key.length == KEY_BYTES && box.length - start == NONCE_BYTES + plain.length + TAG_BYTES;
     if (AesGcm.OPEN == null) {
       return false;
     }
-    int contextAt = 2 * KEY_BYTES;
-    int labelAt = contextAt + context.length;
-    int textAt = labelAt + label.length;
-    int hashAt = textAt + plain.length + TAG_BYTES;
+    int nonceAt = KEY_BYTES + context.length;
+    int textAt = nonceAt + NONCE_BYTES;
     try (var arena = Arena.ofConfined()) {
-      MemorySegment all = arena.allocate((long) hashAt + HASH_BYTES);
-      all.asByteBuffer().put(key).put(nonceKey).put(context).put(label).put(plain);
+      MemorySegment all = arena.allocate((long) textAt + plain.length + TAG_BYTES);
+      all.asByteBuffer().put(key).put(context).put(box, start, NONCE_BYTES).put(plain);
       long base = all.address();
-      long hashedBytes = (long) label.length + plain.length;
-      int hashed =
-          (int)
-              Sealing.HMAC.invokeExact(
-                  base + hashAt, base + labelAt, hashedBytes, base + KEY_BYTES);
-      int sealed =
+      int status =
           (int)
               Sealing.SEAL.invokeExact(
                   base + textAt,
                   0L,
                   base + textAt,
                   (long) plain.length,
-                  base + contextAt,
+                  base + KEY_BYTES,
                   (long) context.length,
                   0L,
-                  base + hashAt,
+                  base + nonceAt,
                   base);
-      all.asByteBuffer()
-          .get(hashAt, box, start, NONCE_BYTES)
-          .get(textAt, box, start + NONCE_BYTES, plain.length + TAG_BYTES);
-      all.asSlice(0, contextAt).fill((byte) 0);
-      return hashed == 0 && sealed == 0;
+      all.asByteBuffer().get(textAt, box, start + NONCE_BYTES, plain.length + TAG_BYTES);
+      all.asSlice(0, KEY_BYTES).fill((byte) 0);
+      return status == 0;
     } catch (Throwable impossible) {
       throw new AssertionError(impossible);
     }

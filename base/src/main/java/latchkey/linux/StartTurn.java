@@ -8,6 +8,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -20,7 +21,10 @@ import java.util.concurrent.ThreadLocalRandom;
  * process. Nothing is ever sent over it. Any process could take the names, so waiting is bounded.
  */
 public final class StartTurn implements AutoCloseable {
-  /** A holder that takes this long is probably paused. */
+  /** How often a holder should call {@link #showLife}. */
+  public static final long LIFE_PERIOD_MS = 4000;
+
+  /** A holder that shows no life for this long is probably paused. */
   private static final Duration HOLDER_PATIENCE = Duration.ofSeconds(10);
 
   /** The whole wait is at most this many times that. */
@@ -35,6 +39,7 @@ public final class StartTurn implements AutoCloseable {
   private static final short AF_UNIX = 1;
   private static final int SOCK_STREAM = 1;
   private static final int MOST_CPUS = 8192;
+  private static final int MOST_WAITERS = 500;
 
   private final Linux linux = new Linux();
   private final Arena arena = Arena.ofAuto();
@@ -61,8 +66,24 @@ public final class StartTurn implements AutoCloseable {
     return turn;
   }
 
-  synchronized boolean isHeld() {
+  public synchronized boolean isHeld() {
     return held >= 0;
+  }
+
+  /**
+   * Hangs up on the waiters, who then wait anew. On a full machine they would otherwise take every
+   * holder for a paused one, and all start at once. Any thread may call it.
+   */
+  public synchronized void showLife() {
+    var waiters = new ArrayList<Integer>();
+    while (isHeld() && waiters.size() < MOST_WAITERS) {
+      int waiter = linux.call(Call.ACCEPT4, held, 0, 0, Linux.NONBLOCK_CLOEXEC, 0);
+      if (waiter < 0) {
+        break;
+      }
+      waiters.add(waiter);
+    }
+    waiters.forEach(waiter -> linux.call(Call.CLOSE, waiter));
   }
 
   /** Passes the turn on. Any thread may call it, and more than once. */
@@ -91,8 +112,8 @@ public final class StartTurn implements AutoCloseable {
   }
 
   /**
-   * Waits for one holder, so that an end wakes only a few. A holder never accepts, and the
-   * connection becomes readable when its socket closes.
+   * Waits for one holder, so that an end wakes only a few. The connection becomes readable when
+   * that one ends, or shows life.
    */
   private boolean awaitAnEnd(MemorySegment[] names, Duration patience) {
     MemorySegment name = names[ThreadLocalRandom.current().nextInt(names.length)];

@@ -58,6 +58,27 @@ class StartTurnTest {
     }
   }
 
+  @Test
+  void aSlowHolderThatShowsLifeIsWaitedFor() {
+    Duration patience = Duration.ofMillis(700);
+    CompletableFuture<Void> next;
+    try (var slow = StartTurn.await(prefix, new int[] {0}, LONG)) {
+      next =
+          together(
+              1,
+              () -> {
+                try (var turn = StartTurn.await(prefix, new int[] {0}, patience)) {
+                  assertThat(turn.isHeld()).isTrue();
+                }
+              });
+      for (int step = 0; step < 20; step++) {
+        LockSupport.parkNanos(50_000_000);
+        slow.showLife();
+      }
+    }
+    assertThat(next).succeedsWithin(LONG);
+  }
+
   private static CompletableFuture<Void> together(int count, Runnable start) {
     return CompletableFuture.allOf(
         Stream.generate(() -> runAsync(start, Thread.ofPlatform()::start))

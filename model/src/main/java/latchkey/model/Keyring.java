@@ -49,19 +49,10 @@ public final class Keyring {
   /** The same for sealing. */
   public interface Sealer {
     /**
-     * The nonce is the start of the HMAC-SHA-256 of the label and the plain text.
-     *
-     * @param box is filled from {@code start} to its end
+     * @param box has the nonce at {@code start}, and is filled from there to its end
      * @return false if it cannot run here
      */
-    boolean seal(
-        byte[] key,
-        byte[] nonceKey,
-        byte[] label,
-        byte[] context,
-        byte[] plain,
-        byte[] box,
-        int start);
+    boolean seal(byte[] key, byte[] context, byte[] plain, byte[] box, int start);
   }
 
   /** Setting up a keyed hash costs more than signing a credential, so each thread keeps one. */
@@ -82,13 +73,16 @@ public final class Keyring {
   private final List<byte[]> roots;
   private final Opener opener;
   private final Sealer sealer;
+  private final @Nullable RandomGenerator nonces;
   private final Map<Purpose, List<Keys>> derived = new EnumMap<>(Purpose.class);
 
   private Keyring(List<byte[]> roots) {
-    this(roots, (_, _, _, _) -> null, (_, _, _, _, _, _, _) -> false);
+    this(roots, (_, _, _, _) -> null, (_, _, _, _, _) -> false, null);
   }
 
-  private Keyring(List<byte[]> roots, Opener opener, Sealer sealer) {
+  private Keyring(
+      List<byte[]> roots, Opener opener, Sealer sealer, @Nullable RandomGenerator nonces) {
+    this.nonces = nonces;
     this.roots = roots;
     this.opener = opener;
     this.sealer = sealer;
@@ -119,7 +113,12 @@ public final class Keyring {
 
   /** The same keys. The JDK still does whatever these two do not. */
   public Keyring with(Opener quickOpener, Sealer quickSealer) {
-    return new Keyring(roots, quickOpener, quickSealer);
+    return new Keyring(roots, quickOpener, quickSealer, nonces);
+  }
+
+  /** The same keys. No other process may ever draw the same bytes as this generator. */
+  public Keyring drawingNoncesFrom(RandomGenerator secure) {
+    return new Keyring(roots, opener, sealer, secure);
   }
 
   /** The text that {@link #parse} reads. It is the secret itself. */
@@ -146,17 +145,32 @@ public final class Keyring {
    * secrets seal equally and applying an unchanged file changes nothing.
    */
   public Bytes seal(Purpose purpose, String context, byte[] plain) {
+    return seal(purpose, context, plain, plain);
+  }
+
+  /**
+   * The same with a drawn nonce, if this keyring draws them. A large text costs more to hash than
+   * to seal.
+   */
+  public Bytes sealAfresh(Purpose purpose, String context, byte[] plain) {
+    if (nonces == null) {
+      return seal(purpose, context, plain);
+    }
+    var drawn = new byte[KEY_BYTES];
+    nonces.nextBytes(drawn);
+    return seal(purpose, context, plain, drawn);
+  }
+
+  private Bytes seal(Purpose purpose, String context, byte[] plain, byte[] nonceSource) {
     Keys keys = keys(purpose).getFirst();
     var sealed = new byte[HEADER_BYTES + plain.length + TAG_BYTES];
     sealed[0] = FORMAT_VERSION;
     byte[] bound = context.getBytes(UTF_8);
-    byte[] label = Digest.sha256(bound);
-    if (sealer.seal(
-        keys.cipher().getEncoded(), keys.macKey().getEncoded(), label, bound, plain, sealed, 1)) {
+    byte[] nonce = hash(keys.mac().get(), Digest.sha256(bound), nonceSource);
+    System.arraycopy(nonce, 0, sealed, 1, NONCE_BYTES);
+    if (sealer.seal(keys.cipher().getEncoded(), bound, plain, sealed, 1)) {
       return new Bytes(sealed);
     }
-    byte[] nonce = hash(keys.mac().get(), label, plain);
-    System.arraycopy(nonce, 0, sealed, 1, NONCE_BYTES);
     try {
       cipher(Cipher.ENCRYPT_MODE, keys, context, sealed)
           .doFinal(plain, 0, plain.length, sealed, HEADER_BYTES);

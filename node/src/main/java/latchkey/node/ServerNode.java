@@ -6,6 +6,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -58,6 +59,7 @@ public final class ServerNode {
   private static final Duration SNAPSHOT_PATIENCE = Duration.ofSeconds(10);
 
   private static final long STALL_MS = 1000;
+  private static final long TRIM_PERIOD_MS = 10_000;
 
   /** They take half a megabyte of the kernel's. */
   private static final int RESERVED_DESCRIPTORS = 65_536;
@@ -81,7 +83,12 @@ public final class ServerNode {
   private ServerNode(ServerConfig config) throws IOException {
     this.config = config;
     ProcessConfig process = config.process();
-    keyring = process.keys().keyring().with(Sodium::openAesGcm, Sodium::sealAesGcm);
+    keyring =
+        process
+            .keys()
+            .keyring()
+            .with(Sodium::openAesGcm, Sodium::sealAesGcm)
+            .drawingNoncesFrom(new SecureRandom());
     var seal = new Seal(keyring, process.cluster(), process.identity().region());
     snapshots = new Snapshots(new Folder(config.snapshotDir()), seal, metrics);
     restored = supplyAsync(snapshots::restore, Thread.ofPlatform().daemon().name("restore")::start);
@@ -98,6 +105,7 @@ public final class ServerNode {
   private void run(@Nullable CrowdShare share, StartTurn turn)
       throws IOException, InterruptedException {
     node.loop.execute(this::dialWitness);
+    showLifeWhileHeld(turn);
     Thread.ofPlatform().daemon().start(() -> Linux.reserveDescriptors(RESERVED_DESCRIPTORS));
     if (share != null) {
       node.loop.every(CrowdShare.PERIOD_MS, () -> share.tick(node.loop.monotonicMs()));
@@ -156,11 +164,24 @@ public final class ServerNode {
     portsOpen = true;
     if (CROWDED) {
       Priority.lowerCompilersAndHandshakes();
+      node.loop.every(
+          TRIM_PERIOD_MS, new HeapTrim(Runtime.getRuntime()::totalMemory, System::gc)::check);
     }
     node.own(
         Disconnector.start(broker, node.id(), region, node.resolve(config.radius()).getAddress()));
     node.runUntilStopped(
         "API " + config.api() + ", TACACS+ " + config.tacacs() + ", RADIUS " + config.radius());
+  }
+
+  private void showLifeWhileHeld(StartTurn turn) {
+    node.loop.schedule(
+        StartTurn.LIFE_PERIOD_MS,
+        () -> {
+          if (turn.isHeld()) {
+            turn.showLife();
+            showLifeWhileHeld(turn);
+          }
+        });
   }
 
   /** A server that waits for its witness needs no CPU. */

@@ -3,7 +3,9 @@ package latchkey.linux;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -68,8 +70,8 @@ class SodiumTest {
     Keyring quick =
         slow.with(
             Sodium::openAesGcm,
-            (key, nonceKey, label, context, plain, box, start) ->
-                results.add(Sodium.sealAesGcm(key, nonceKey, label, context, plain, box, start)));
+            (key, context, plain, box, start) ->
+                results.add(Sodium.sealAesGcm(key, context, plain, box, start)));
 
     for (int length : new int[] {0, 1, 15, 16, 17, 31, 32, 223, 224, 225, 1000, 300_001}) {
       var plain = new byte[length];
@@ -79,6 +81,21 @@ class SodiumTest {
           .isEqualTo(slow.seal(Purpose.SNAPSHOT, context, plain));
     }
     assertThat(results).containsOnly(true);
+  }
+
+  @Test
+  void whatIsSealedAfreshNeverRepeatsANonceAndOpensInTheJdk() {
+    Keyring slow = Keyring.generate(random);
+    Keyring quick =
+        slow.with(Sodium::openAesGcm, Sodium::sealAesGcm).drawingNoncesFrom(new SecureRandom());
+    var plain = new byte[1000];
+
+    Bytes one = quick.sealAfresh(Purpose.SNAPSHOT, "west", plain);
+    Bytes other = quick.sealAfresh(Purpose.SNAPSHOT, "west", plain);
+
+    assertThat(Arrays.copyOf(one.array(), 13)).isNotEqualTo(Arrays.copyOf(other.array(), 13));
+    assertThat(slow.open(Purpose.SNAPSHOT, "west", one)).contains(plain);
+    assertThat(slow.open(Purpose.SNAPSHOT, "east", one)).isEmpty();
   }
 
   @Test

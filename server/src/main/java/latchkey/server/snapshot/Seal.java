@@ -35,7 +35,7 @@ public record Seal(Keyring keyring, String cluster, String region) {
     while (pages.hasNext()) {
       byte[] sealed =
           keyring
-              .seal(
+              .sealAfresh(
                   Purpose.SNAPSHOT,
                   context(span, level, link),
                   Page.CODEC.encode(pages.next(), level))
