@@ -59,7 +59,7 @@ final class Allowance {
   private final double leastPerS;
   private final Capacity capacity;
   private final UsualRate usual = new UsualRate();
-  private final Takeover takeover = new Takeover();
+  private Takeover takeover = new Takeover();
   private double perS = UNLIMITED_PER_S;
   private double demandPerS;
   private double credit;
@@ -110,6 +110,7 @@ final class Allowance {
   /** Grows from this rate, unless older work is late. */
   void startAt(double firstPerS, long nowMs) {
     perS = firstPerS;
+    takeover = new Takeover();
     capacity.guess(firstPerS / 2); // With no backlog, the share is about two.
     steppedAtMs = nowMs;
     lastBacklogMs = 0;
