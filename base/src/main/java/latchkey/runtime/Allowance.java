@@ -34,6 +34,12 @@ final class Allowance {
   private static final double WEIGHT_IF_VERY_LATE = 0.3;
 
   /** One that comes back as soon as the rate has risen is no stall. */
+  /** Half of the 2 s that a command is promised. */
+  private static final long NO_BORROWING_MS = 1000;
+
+  /** The first estimates of the capacity are low by about this much. */
+  private static final double BORROWERS_TIMES_CAPACITY = 1.5;
+
   private static final long RELAPSE_WITHIN_MS = 5000;
 
   private static final long SAME_BACKLOG_MS = 1000;
@@ -103,6 +109,23 @@ final class Allowance {
       }
       credit--;
     }
+    taken++;
+    return true;
+  }
+
+  /**
+   * Lets one more start on credit that is yet to come, if demand of this rate would fit and older
+   * work is not too late. If so, it is counted.
+   */
+  boolean borrow(double forDemandPerS, long nowMs) {
+    if (take(nowMs)) {
+      return true;
+    }
+    if (lastBacklogMs >= NO_BORROWING_MS
+        || forDemandPerS > BORROWERS_TIMES_CAPACITY * capacity.perS()) {
+      return false;
+    }
+    credit = Math.max(credit - 1, -perS);
     taken++;
     return true;
   }

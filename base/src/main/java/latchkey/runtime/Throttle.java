@@ -53,6 +53,7 @@ public final class Throttle {
   private final Limits limits;
   private final Allowance allowance;
   private final FairQueue<CompletableFuture<Boolean>> queue = new FairQueue<>();
+  private final Hog hog = new Hog();
   private int inside;
   private boolean ticking;
   private boolean serving;
@@ -76,7 +77,8 @@ public final class Throttle {
     synchronized (this) {
       long nowMs = loop.monotonicMs();
       allowance.offer();
-      if (queue.isEmpty() && start(nowMs)) {
+      hog.note(sender, nowMs);
+      if ((queue.isEmpty() && start(nowMs)) || startAtAHogsCost(sender, nowMs)) {
         if (allowance.isLimiting()) {
           queue.served(sender, nowMs);
         }
@@ -119,6 +121,16 @@ public final class Throttle {
     }
     inside += limits.atOnce() == Limits.ANY_NUMBER ? 0 : 1;
     return true;
+  }
+
+  /**
+   * The rate swings while it settles, and would fall below what the other senders ask for. They are
+   * spared that while they alone would fit. See journal/one-job-sends-half.md.
+   */
+  private boolean startAtAHogsCost(String sender, long nowMs) {
+    return limits.atOnce() == Limits.ANY_NUMBER
+        && hog.isOtherThan(sender)
+        && allowance.borrow(hog.othersPerS(), nowMs);
   }
 
   private void noteRefusal(long nowMs) {

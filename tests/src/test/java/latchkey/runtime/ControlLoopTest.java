@@ -120,6 +120,19 @@ class ControlLoopTest {
     assertThat(refused(seconds.subList(60, 80))).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {1.4, 1.7})
+  void whenOneJobSendsHalfOfASuddenOverloadNobodyElseIsRefused(double times) {
+    var model = new LoadModel(SEED, Sessions.USUAL);
+    model.giveOneJob(0.5);
+    model.loseAServerAt(0);
+    var seconds = model.run(50, during(0, 10, 0.01, times), _ -> 1);
+
+    assertThat(slowestMs(seconds)).isLessThan(1000);
+    assertThat(refused(seconds)).isPositive();
+    assertThat(seconds).allMatch(second -> second.othersRefused == 0);
+  }
+
   private static DoubleUnaryOperator during(int fromS, int untilS, double then, double otherwise) {
     return atS -> fromS <= atS && atS < untilS ? then : otherwise;
   }

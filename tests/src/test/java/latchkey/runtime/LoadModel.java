@@ -49,6 +49,7 @@ final class LoadModel implements Loop {
     int offered;
     int admitted;
     int refusedAtFirst;
+    int othersRefused;
     long slowestMs;
   }
 
@@ -69,6 +70,7 @@ final class LoadModel implements Loop {
   private long lastNumber;
   private long polledBacklogMs;
   private double spareMs;
+  private double oneJobsShare;
   private boolean oneIsLost;
 
   /** One server sees the backlog at once, and the other hears of it from the witness. */
@@ -97,6 +99,11 @@ final class LoadModel implements Loop {
     schedule(second * 1000L, () -> oneIsLost = true);
   }
 
+  /** This part of all sessions is then one job's, beyond its ordinary share. */
+  void giveOneJob(double share) {
+    oneJobsShare = share;
+  }
+
   /** The demand, as a multiple of the capacity, and the CPU's speed are functions of seconds. */
   List<Second> run(int forS, DoubleUnaryOperator demand, DoubleUnaryOperator speed) {
     seconds = new Second[forS];
@@ -107,7 +114,8 @@ final class LoadModel implements Loop {
       for (; untilArrival < 0; untilArrival += random.nextExponential()) {
         Second due = secondOf(nowMs);
         due.offered++;
-        mint(random.nextInt(PRINCIPALS), due, true);
+        boolean isOneJobs = oneJobsShare > 0 && random.nextDouble() < oneJobsShare;
+        mint(isOneJobs ? 0 : random.nextInt(PRINCIPALS), due, true);
       }
       while (tasks.element().atMs() <= nowMs) {
         tasks.remove().work().run();
@@ -146,6 +154,7 @@ final class LoadModel implements Loop {
               send(REFUSAL_MS, () -> {});
               if (first) {
                 due.refusedAtFirst++;
+                due.othersRefused += principal == 0 ? 0 : 1;
                 serverOf[principal] = 1 - server;
                 schedule(1000 + random.nextInt(250), () -> mint(principal, due, false));
               }

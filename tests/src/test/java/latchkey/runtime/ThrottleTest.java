@@ -142,7 +142,7 @@ class ThrottleTest {
     var turns = Stream.generate(() -> throttle.enter("sender")).limit(1000).toList();
 
     assertThat(turns).filteredOn(turn -> !turn.isDone()).hasSizeLessThan(20);
-    assertThat(throttle.enter("another")).isNotDone();
+    assertThat(throttle.enter("another")).isCompletedWithValue(true);
   }
 
   @Test

@@ -1,0 +1,25 @@
+# One job sends half
+
+## The problem
+
+When one job causes an overload, only that job should be refused (P14). The queue serves the lightest sender first, so we expected that to hold. In `LoadModel` it did not.
+While the rate settles it swings below what the other senders ask for, and once refusals have lasted 3 s everybody waits only 50 ms.
+
+## The change
+
+A sender with over a third of the last half second's demand is a **hog**. While there is one, the others start at once on credit, which comes out of what the hog would have got.
+That ends if the backlog reaches 1 s, or if the others alone ask for more than some multiple of the estimated capacity.
+
+Each cell sums six runs from idle, with one job sending half: the others' mints that were refused, and the slowest command in ms.
+
+| Sessions; demand, in capacities | As it was | A multiple of 1 | **1.5** | 2 |
+|---|---|---|---|---|
+| Usual; 1.3 | 71, 465 | 0, 471 | 0, 471 | 0, 471 |
+| Usual; 1.7 | 1,625, 427 | 2, 434 | 0, 434 | 0, 434 |
+| Short; 1.3 | 149, 354 | 67, 355 | 1, 352 | 0, 355 |
+| Short; 1.7 | 2,187, 470 | 2,518, 471 | 1,096, 471 | 797, 477 |
+| Usual; 3, so that the others alone do not fit | 39,122, 363 | 38,078, 364 | 37,501, 373 | 14,457, 1,096 |
+| Long; 5, the same | 92,842, 486 | 88,543, 492 | 57,372, 1,043 | 54,351, 1,107 |
+
+We took 1.5. With 2, a general flood that happens to hold a hog takes usual sessions' commands past 1 s.
+We did not hold the hog back *sooner*: a small site may have one job that sends nearly everything, and it would be refused with no need.
