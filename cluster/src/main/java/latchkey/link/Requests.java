@@ -52,6 +52,11 @@ final class Requests extends SimpleChannelInboundHandler<Frame> {
   }
 
   @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    loop.enter(() -> service.left(caller));
+  }
+
+  @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOG.debug("Lost the connection from {}", caller.id(), cause);
     context.close();

@@ -9,4 +9,7 @@ public interface Service {
    * caller gets a {@link LinkException}.
    */
   CompletableFuture<byte[]> handle(Identity caller, byte[] request);
+
+  /** One of this caller's connections has closed. Called on the process's loop. */
+  default void left(Identity caller) {}
 }

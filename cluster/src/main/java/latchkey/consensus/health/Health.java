@@ -85,6 +85,8 @@ public final class Health {
   private static final long FOLLOWERS_QUESTION_MS = 1000;
 
   private static final long URGENT_QUESTION_MS = 40;
+  private static final long QUICK_QUESTION_MS = 5;
+  private static final int QUICK_QUESTIONS = 8;
 
   /** The log calls a member well again once it has shown no ailment for this long. */
   private static final long RECOVERY_MS = 5000;
@@ -168,6 +170,28 @@ public final class Health {
 
   public void heardLeader(String id, long term) {
     leader.heard(id, term);
+  }
+
+  /** This peer's connection has closed. If it led, it is asked at once whether it still lives. */
+  public void lost(String peer) {
+    loop.execute(
+        () -> {
+          if (peer.equals(leader.leader()) && leader.isHeard()) {
+            var _ =
+                leader
+                    .ask(loop.monotonicMs())
+                    .whenComplete((_, _) -> compareDoubts(QUICK_QUESTIONS));
+          }
+        });
+  }
+
+  /** The other follower may find the leader gone a moment later. */
+  private void compareDoubts(int times) {
+    askedAtMs = NEVER;
+    look();
+    if (times > 1 && leader.doubtedTerm() > deposedTerm) {
+      loop.schedule(QUICK_QUESTION_MS, () -> compareDoubts(times - 1));
+    }
   }
 
   /**

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * are as bad as none. So is a leader that stands still most of the time, however promptly it
  * answers in between. One pause of the leader's counts for no more than its length either way.
  *
- * <p>{@link #look} runs on the loop. Any thread may call the rest.
+ * <p>{@link #look} and {@link #ask} run on the loop. Any thread may call the rest.
  */
 final class LeaderWatch {
   private record Followed(String leader, long term, long sinceMs) {}
@@ -81,10 +81,7 @@ final class LeaderWatch {
     Followed now = followed;
     boolean follows = nowMs - heardAtMs < 5 * electionMs;
     if (follows && nowMs - askedAtMs >= gapMs) {
-      askedAtMs = nowMs;
-      waits.asked(nowMs);
-      ask.apply(now.leader())
-          .whenCompleteAsync((_, failure) -> answered(now, nowMs, failure), loop);
+      var _ = ask(nowMs);
     }
     boolean isSlow = waits.ms(now.sinceMs(), nowMs) > electionMs && comparisonMs < promptMs / 3;
     if (isSlow || nowMs - Math.max(answeredUpToMs, now.sinceMs()) > gapMs + electionMs) {
@@ -93,6 +90,15 @@ final class LeaderWatch {
     // Over a link that lags at random, one quick answer says little.
     boolean wasLate = lateAtMs > Math.max(now.sinceMs(), nowMs - 2 * electionMs);
     doubtedTerm = follows && wasLate ? now.term() : 0;
+  }
+
+  /** Fails once the leader is in doubt for giving no answer. */
+  CompletableFuture<?> ask(long nowMs) {
+    Followed now = followed;
+    askedAtMs = nowMs;
+    waits.asked(nowMs);
+    return ask.apply(now.leader())
+        .whenCompleteAsync((_, failure) -> answered(now, nowMs, failure), loop);
   }
 
   /** A process that has ended closes its connections, which says so long before its silence. */

@@ -44,8 +44,9 @@ final class Applier extends StateMachineAdapter {
   private volatile LongConsumer onMajorityLost = _ -> {};
   private volatile Position reached = Position.START;
 
-  /** Belongs to JRaft's thread. */
+  // These two belong to JRaft's thread.
   private long ledTerm;
+  private boolean following;
 
   // These two belong to the loop, and change in step with what the listener is told.
   private volatile @Nullable String leader;
@@ -121,7 +122,7 @@ final class Applier extends StateMachineAdapter {
       }
     }
     // Nobody waits for a follower, and entries cost far less when several are applied together.
-    if (!awaited) {
+    if (!awaited && following) {
       LockSupport.parkNanos(MILLISECONDS.toNanos(restMs));
     }
   }
@@ -192,6 +193,7 @@ final class Applier extends StateMachineAdapter {
 
   @Override
   public void onStartFollowing(LeaderChangeContext change) {
+    following = true;
     String followed = change.getLeaderId().getIp();
     LOG.info("{} follows {} in term {}", self, followed, change.getTerm());
     pass(_ -> leader = followed);
@@ -199,6 +201,7 @@ final class Applier extends StateMachineAdapter {
 
   @Override
   public void onStopFollowing(LeaderChangeContext change) {
+    following = false;
     pass(_ -> leader = null);
   }
 

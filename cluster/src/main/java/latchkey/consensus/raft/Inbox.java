@@ -78,6 +78,11 @@ final class Inbox implements Service {
     };
   }
 
+  @Override
+  public void left(Identity caller) {
+    health.lost(caller.id());
+  }
+
   private CompletableFuture<Message> deliver(String peer, Message message) {
     RaftServerService node = running;
     if (node == null || storage.silent()) {

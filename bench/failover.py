@@ -1,0 +1,94 @@
+#!/usr/bin/env python3
+"""Measures how long logins stall when a shard's leader is killed, and when it falls silent.
+
+It uses the lab and the load of peak.py. A stall is the longest wait of any mint or redemption that
+was due within 3 s of the fault. Every answer is checked. The last line printed is JSON.
+"""
+
+import argparse
+import json
+import os
+import re
+import signal
+import struct
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import peak
+
+FAULTS = {"killed": (signal.SIGKILL, "start"), "silent": (signal.SIGSTOP, "resume")}
+BEFORE_S, AFTER_S = 12, 3
+SAMPLE = struct.Struct("=qiii")
+LOGIN_KINDS = (0, 1)
+
+
+def newest_leader(args: argparse.Namespace, members: list[str]) -> tuple[int, str]:
+    return max(
+        (int(term), member)
+        for member in members
+        for term in re.findall(
+            r"leads in term (\d+)", (args.dir / f"logs/{member}.log").read_text()
+        )
+    )
+
+
+def trial(args: argparse.Namespace, region: peak.Json, fault: str) -> peak.Json:
+    server, members = region["servers"][0], [it["id"] for it in region["stores"]]
+    command = peak.pinned(peak.CPUS.load, args.dir / "peakload", "-i", args.dir / "load")
+    command += ["-p", peak.port_of(server["tacacs"]), "-a", peak.port_of(server["api"]), "-S"]
+    command += [f"-t{max(2, len(peak.CPUS.load) // 2)}", "-m128", f"-o{args.dir}/samples"]
+    with peak.start_load(
+        [*command, f"-r{args.rate}", "-w4", f"-d{BEFORE_S + AFTER_S - 4}"]
+    ) as load:
+        assert load.stdout
+        load.stdout.readline()  # Its connections are open.
+        time.sleep(BEFORE_S)
+        old = newest_leader(args, members)
+        pid = json.loads((args.dir / f"control/{old[1]}.pid.json").read_text())["number"]
+        began = time.monotonic()
+        os.kill(pid, FAULTS[fault][0])
+        while newest_leader(args, members) == old and time.monotonic() < began + AFTER_S:
+            time.sleep(0.005)
+        election_s = time.monotonic() - began
+        report = load.stdout.read()
+    undo = [args.checkout / "latchkey", "lab", FAULTS[fault][1], old[1], "--dir", args.dir]
+    subprocess.run(peak.pinned(peak.CPUS.cluster, *undo), check=True, stdout=subprocess.DEVNULL)
+    logins = [
+        (due_ns / 1e9 - began, wait_us / 1e6)
+        for due_ns, wait_us, kind, _ in SAMPLE.iter_unpack((args.dir / "samples").read_bytes())
+        if kind in LOGIN_KINDS and due_ns / 1e9 + wait_us / 1e6 >= began
+    ]
+    result = {
+        "stall_ms": round(1000 * max(wait for _, wait in logins)),
+        "first_answer_ms": round(1000 * min(due + wait for due, wait in logins if due > 0.02)),
+        "election_ms": round(1000 * election_s),
+        "right": load.returncode == 0,
+    }
+    print(fault, old[1], result, "" if result["right"] else report, flush=True)
+    return result
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("--checkout", type=lambda text: Path(text).resolve(), default=peak.BENCH.parent)
+    add("--rate", type=float, default=3000, help="logins a second")
+    add("--trials", type=int, default=5, help="of each fault")
+    args = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="latchkey-bench-") as folder:
+        args.dir = Path(folder).resolve()
+        build = ["cc", "-O2", "-pthread", "-o", f"{args.dir}/peakload", f"{peak.BENCH}/peakload.c"]
+        subprocess.run([*build, "-lssl", "-lcrypto", "-lm"], check=True)
+        with peak.running_lab(args) as lab:
+            peak.write_input(args.dir, lab, "ios")
+            region = lab["regions"][0]
+            results = {it: [trial(args, region, it) for _ in range(args.trials)] for it in FAULTS}
+    print(json.dumps(results))
+    return 0 if all(it["right"] for trials in results.values() for it in trials) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
