@@ -47,7 +47,7 @@ final class IssueCommand implements Callable<Integer> {
     Issuer.write(topology, new ClusterFolder(dir), chosen, new ClusterFolder(out));
     output.report(
         new Report(out.toString(), chosen),
-        "Wrote to %s: %s.%nCopy each over its process's folder, and restart them in turn."
+        "Wrote to %s: %s.%nCopy each over its process's folder. Certificates and addresses then take effect, and the rest at its next start."
             .formatted(out, String.join(", ", chosen)));
     return 0;
   }

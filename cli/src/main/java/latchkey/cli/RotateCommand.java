@@ -37,7 +37,7 @@ final class RotateCommand implements Callable<Integer> {
     var folder = new ClusterFolder(dir);
     if (key == Key.AUTHORITY) {
       new ClusterKeys(folder).rotateAuthority(step);
-      System.out.println("Now run 'latchkey issue', and restart every process in turn.");
+      System.out.println("Now run 'latchkey issue', and copy every process's folder.");
       if (step != Step.USE) {
         System.out.println("Give " + folder.authority() + " to every API client.");
       }

@@ -2,7 +2,9 @@ package latchkey.link;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.util.List;
 
@@ -24,6 +26,26 @@ public record CertifiedKey(List<X509Certificate> chain, PrivateKey key) {
 
   public X509Certificate certificate() {
     return chain.getFirst();
+  }
+
+  /** Fails unless the key is the certificate's, and that is valid now. */
+  public void checkUsable() throws GeneralSecurityException {
+    certificate().checkValidity();
+    var signature =
+        Signature.getInstance(
+            switch (key.getAlgorithm()) {
+              case "RSA", "RSASSA-PSS" -> "SHA256withRSA";
+              case "EC" -> "SHA256withECDSA";
+              default -> key.getAlgorithm();
+            });
+    signature.initSign(key);
+    signature.update(certificate().getEncoded());
+    byte[] signed = signature.sign();
+    signature.initVerify(certificate().getPublicKey());
+    signature.update(certificate().getEncoded());
+    if (!signature.verify(signed)) {
+      throw new GeneralSecurityException("the key does not belong to the certificate");
+    }
   }
 
   @Override

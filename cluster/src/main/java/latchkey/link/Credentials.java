@@ -3,6 +3,9 @@ package latchkey.link;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
 import io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
@@ -12,10 +15,13 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.EnumMap;
 import java.util.List;
@@ -24,7 +30,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 
 /**
  * What a process proves itself with on the link, and whom it trusts: its cluster's authority, and a
@@ -38,30 +46,88 @@ public final class Credentials {
       Executors.newFixedThreadPool(2, new DefaultThreadFactory("link-handshake", true));
 
   private final Identity identity;
-  private final Expiry expiry;
-  private final SslContext listening;
-  private final Map<Lane, SslContext> diallers = new EnumMap<>(Lane.class);
+  private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+  private volatile Contexts contexts;
+
+  private record Contexts(
+      Expiry expiry,
+      X509TrustManager trust,
+      SslContext listening,
+      Map<Lane, SslContext> diallers) {}
 
   public Credentials(List<X509Certificate> authorities, CertifiedKey own) throws IOException {
-    expiry = Expiry.of("link", own.chain()).orSooner(Expiry.of("authority", authorities));
     try {
       identity = IdentityName.in(own.certificate());
-      var trusted = KeyStore.getInstance("JKS");
-      trusted.load(null, null);
-      for (X509Certificate authority : authorities) {
-        trusted.setCertificateEntry("authority-" + trusted.size(), authority);
-      }
-      var trust = TrustManagerFactory.getInstance("PKIX");
-      trust.init(trusted);
-      listening = finish(Tls.accepting(own).clientAuth(ClientAuth.REQUIRE), trust, Lane.values());
-      for (Lane lane : Lane.values()) {
-        // A dialler checks the process that the certificate names, and not a host.
-        var builder = Tls.dialling(own).endpointIdentificationAlgorithm(null);
-        diallers.put(lane, finish(builder, trust, lane));
-      }
+      contexts = contextsOf(authorities, own);
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot use the link's certificate: " + e.getMessage(), e);
     }
+  }
+
+  /**
+   * Uses these for new connections, and closes those whose peers it no longer trusts. It changes
+   * nothing if they do not fit together, or are another process's.
+   */
+  public void renew(List<X509Certificate> authorities, CertifiedKey own)
+      throws IOException, GeneralSecurityException {
+    Identity named = IdentityName.in(own.certificate());
+    if (!named.equals(identity)) {
+      throw new GeneralSecurityException("the certificate is for " + named.id());
+    }
+    own.checkUsable();
+    Contexts next = contextsOf(authorities, own);
+    if (!trusts(next, own.chain())) {
+      throw new GeneralSecurityException("none of the authorities has signed the certificate");
+    }
+    contexts = next;
+    connections.forEach(channel -> channel.eventLoop().execute(() -> closeIfUntrusted(channel)));
+  }
+
+  private void closeIfUntrusted(Channel channel) {
+    for (Map.Entry<String, ChannelHandler> each : channel.pipeline()) {
+      try {
+        if (each.getValue() instanceof SslHandler tls
+            && !trusts(contexts, List.of(tls.engine().getSession().getPeerCertificates()))) {
+          channel.close();
+        }
+      } catch (SSLPeerUnverifiedException unfinished) {
+        channel.close(); // Its handshake would go by the old authorities.
+      }
+    }
+  }
+
+  private static boolean trusts(Contexts by, List<? extends Certificate> chain) {
+    try {
+      by.trust()
+          .checkClientTrusted(
+              chain.stream().map(X509Certificate.class::cast).toArray(X509Certificate[]::new),
+              "UNKNOWN");
+      return true;
+    } catch (CertificateException _) {
+      return false;
+    }
+  }
+
+  private static Contexts contextsOf(List<X509Certificate> authorities, CertifiedKey own)
+      throws IOException, GeneralSecurityException {
+    var trusted = KeyStore.getInstance("JKS");
+    trusted.load(null, null);
+    for (X509Certificate authority : authorities) {
+      trusted.setCertificateEntry("authority-" + trusted.size(), authority);
+    }
+    var trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(trusted);
+    var diallers = new EnumMap<Lane, SslContext>(Lane.class);
+    for (Lane lane : Lane.values()) {
+      // A dialler checks the process that the certificate names, and not a host.
+      var builder = Tls.dialling(own).endpointIdentificationAlgorithm(null);
+      diallers.put(lane, finish(builder, trust, lane));
+    }
+    return new Contexts(
+        Expiry.of("link", own.chain()).orSooner(Expiry.of("authority", authorities)),
+        (X509TrustManager) trust.getTrustManagers()[0],
+        finish(Tls.accepting(own).clientAuth(ClientAuth.REQUIRE), trust, Lane.values()),
+        diallers);
   }
 
   public static Credentials read(Path authorityFile, Path certificateFile, Path keyFile)
@@ -76,15 +142,15 @@ public final class Credentials {
 
   /** The first among its own certificate and the authorities'. */
   public Expiry expiry() {
-    return expiry;
+    return contexts.expiry();
   }
 
   SslHandler dialling(Channel channel, Lane lane) {
-    return handler(channel, requireNonNull(diallers.get(lane)));
+    return handler(channel, requireNonNull(contexts.diallers().get(lane)));
   }
 
   SslHandler accepting(Channel channel) {
-    return handler(channel, listening);
+    return handler(channel, contexts.listening());
   }
 
   /** Who is at the other end of a finished handshake. */
@@ -110,7 +176,8 @@ public final class Credentials {
         .build();
   }
 
-  private static SslHandler handler(Channel channel, SslContext context) {
+  private SslHandler handler(Channel channel, SslContext context) {
+    connections.add(channel);
     // Work for a connection that its dialler has given up is skipped, so a queue always drains.
     Executor work =
         task ->

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Gets one connection to a process, on the background thread.
@@ -38,7 +39,7 @@ final class Dial {
   private final Credentials credentials;
   private final AddressBook book;
   private final Destination to;
-  private final InetSocketAddress address;
+  private final Supplier<InetSocketAddress> address;
   private final Consumer<Identity> onReached;
   private final CompletableFuture<Channel> result = new CompletableFuture<>();
 
@@ -56,7 +57,7 @@ final class Dial {
       Credentials credentials,
       AddressBook book,
       Destination to,
-      InetSocketAddress address,
+      Supplier<InetSocketAddress> address,
       Consumer<Identity> onReached) {
     this.credentials = credentials;
     this.book = book;
@@ -65,11 +66,12 @@ final class Dial {
     this.onReached = onReached;
   }
 
+  /** Each attempt asks for the address, since the process may move meanwhile. */
   static Dial start(
       Credentials credentials,
       AddressBook book,
       Destination to,
-      InetSocketAddress address,
+      Supplier<InetSocketAddress> address,
       Consumer<Identity> onReached) {
     var dial = new Dial(credentials, book, to, address, onReached);
     dial.result.whenCompleteAsync((_, _) -> dial.keepOnly(0), Transport.BACKGROUND);
@@ -138,7 +140,7 @@ final class Dial {
 
   private void resolveAndAttempt() {
     if (finding.isDone()) {
-      finding = book.find(address).thenAcceptAsync(this::attempt, Transport.BACKGROUND);
+      finding = book.find(address.get()).thenAcceptAsync(this::attempt, Transport.BACKGROUND);
     }
   }
 
@@ -212,7 +214,7 @@ final class Dial {
         throws IOException, GeneralSecurityException {
       Identity reached = Credentials.peer(tls.engine());
       if (!reached.id().equals(to.processId())) {
-        throw new IOException(address + " is " + reached.id());
+        throw new IOException(address.get() + " is " + reached.id());
       }
       if (frame.type() != Frame.Type.WELCOME) {
         throw new IOException(frame.text());

@@ -67,7 +67,7 @@ public final class TlsLink implements Link, AutoCloseable {
         credentials,
         book,
         to,
-        requireNonNull(addresses.apply(to.firstHop())),
+        () -> requireNonNull(addresses.apply(to.firstHop())),
         peer -> levels.put(to.processId(), peer.level()));
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
@@ -11,6 +12,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -21,7 +24,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import latchkey.runtime.Patience;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -344,6 +349,48 @@ class TlsLinkTest {
 
   private static LinkException failureOf(CompletableFuture<byte[]> reply) {
     return (LinkException) catchThrowable(reply::get).getCause();
+  }
+
+  @Test
+  void aDroppedAuthorityEndsItsConnectionsAndARenewedCallerGetsIn() throws Exception {
+    Authority next = Authority.create("next");
+    var both = List.of(AUTHORITY.certificate(), next.certificate());
+    Credentials store = credentials(STORE);
+    var server = new Credentials(both, AUTHORITY.issue(SERVER));
+    var door = closeLater(new LinkListener(store, () -> committedLevel));
+    door.serve(storeLoop, service);
+    var link = link(server, door.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
+    BooleanSupplier answers =
+        () ->
+            link.call(STORE.id(), Lane.LIVE, bytes("hi"), PATIENT_MS)
+                .handle((_, failure) -> failure == null)
+                .join();
+    assertThat(answers.getAsBoolean()).isTrue();
+
+    store.renew(List.of(next.certificate()), next.issue(STORE));
+    Patience.await(
+        Duration.ofMillis(PATIENT_MS), () -> !answers.getAsBoolean(), () -> "it is still trusted");
+
+    server.renew(both, next.issue(SERVER));
+    Patience.await(
+        Duration.ofMillis(PATIENT_MS), answers::getAsBoolean, () -> "it is still refused");
+  }
+
+  @Test
+  void aRenewalThatDoesNotFitChangesNothing() throws Exception {
+    Credentials server = credentials(SERVER);
+    var halfCopied =
+        new CertifiedKey(AUTHORITY.issue(SERVER).chain(), AUTHORITY.issue(SERVER).key());
+
+    for (var own :
+        List.of(halfCopied, AUTHORITY.issue(STORE), Authority.create("other").issue(SERVER))) {
+      assertThatThrownBy(() -> server.renew(List.of(AUTHORITY.certificate()), own))
+          .isInstanceOf(GeneralSecurityException.class);
+    }
+
+    assertThat(
+            text(link(server, address).call(STORE.id(), Lane.LIVE, bytes("hi"), PATIENT_MS).get()))
+        .isEqualTo("hi");
   }
 
   private static Credentials credentials(Identity identity) throws IOException {

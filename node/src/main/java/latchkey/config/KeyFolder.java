@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.stream.Stream;
 import latchkey.link.CertifiedKey;
 import latchkey.link.Credentials;
 import latchkey.link.Identity;
@@ -32,6 +35,20 @@ public record KeyFolder(Path dir) {
           "this certificate is for " + credentials.identity() + ", not for " + expected);
     }
     return credentials;
+  }
+
+  public void renew(Credentials credentials) throws IOException, GeneralSecurityException {
+    credentials.renew(
+        Pem.readCertificates(dir.resolve(AUTHORITY)),
+        CertifiedKey.read(dir.resolve(LINK_CERTIFICATE), dir.resolve(LINK_KEY)));
+  }
+
+  public List<Path> linkFiles() {
+    return Stream.of(AUTHORITY, LINK_CERTIFICATE, LINK_KEY).map(dir::resolve).toList();
+  }
+
+  public List<Path> apiFiles() {
+    return Stream.of(API_CERTIFICATE, API_KEY).map(dir::resolve).toList();
   }
 
   public CertifiedKey api() throws IOException {

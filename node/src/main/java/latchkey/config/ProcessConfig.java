@@ -67,6 +67,17 @@ public record ProcessConfig(
         yaml.get("audit_dir").path());
   }
 
+  /** The peers that this process's file names now. */
+  public Map<String, Endpoint> peersIn(Path file) throws IOException {
+    Yaml yaml = Yaml.read(file);
+    checkVersion(yaml);
+    if (!yaml.get("id").text().equals(identity.id())
+        || !yaml.get("cluster").text().equals(cluster)) {
+      throw yaml.get("id").error("this is the file of another process");
+    }
+    return peers(yaml.get("peers"), layout);
+  }
+
   /** The data directory that a member's configuration names, whichever kind of member it is. */
   public static Path dataDirIn(Path file) throws IOException {
     Yaml yaml = Yaml.read(file);

@@ -44,7 +44,7 @@ public final class MemberNode {
   public static void runDirectory(Path configFile, @Nullable String overrideReason)
       throws IOException, InterruptedException {
     DirectoryConfig config = DirectoryConfig.read(configFile);
-    var node = Node.forProcess(config.process());
+    var node = Node.forProcess(config.process(), configFile);
     List<String> members = node.config.layout().directoryMembers();
     var admin = new Principal(Init.FIRST_ADMIN, Principal.Kind.JOB, List.of(), true);
     var account = new Account(admin, Optional.empty(), List.of(config.firstAdminKey()));
@@ -110,7 +110,7 @@ public final class MemberNode {
       throws IOException, InterruptedException {
     StoreConfig config = StoreConfig.read(configFile);
     RunFolder.prepare(config.runDir());
-    var node = Node.forProcess(config.process());
+    var node = Node.forProcess(config.process(), configFile);
     List<String> members = node.config.layout().members(config.shard());
     run(
         node,

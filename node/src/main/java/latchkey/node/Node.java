@@ -2,12 +2,17 @@ package latchkey.node;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import latchkey.config.Endpoint;
 import latchkey.config.ProcessConfig;
@@ -42,6 +47,7 @@ final class Node {
   final Credentials credentials;
   final Map<String, InetSocketAddress> addresses;
   final AddressBook book;
+  final FileWatch files;
   final NettyLoop loop;
   private final CurrentLayout layouts;
   final Surroundings around;
@@ -53,8 +59,11 @@ final class Node {
     credentials = config.keys().credentials(config.identity());
     addresses =
         config.peers().entrySet().stream()
-            .collect(Collectors.toMap(Map.Entry::getKey, peer -> peer.getValue().unresolved()));
+            .collect(
+                Collectors.toConcurrentMap(
+                    Map.Entry::getKey, peer -> peer.getValue().unresolved()));
     book = new AddressBook(new AddressFile(config.auditDir().resolve(ADDRESS_FILE), ownsFiles));
+    files = new FileWatch(id());
     loop = own(new NettyLoop("loop"));
     layouts = new CurrentLayout(config.layout());
     TlsLink link = own(new TlsLink(loop, credentials, book, this::addressOf));
@@ -70,10 +79,11 @@ final class Node {
   }
 
   /** For a process that runs until it is told to stop. */
-  static Node forProcess(ProcessConfig config) throws IOException {
+  static Node forProcess(ProcessConfig config, Path configFile) throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Halt.because(failure));
     var node = new Node(config, true);
-    node.warnOf(node.credentials.expiry());
+    node.warnOf(node.credentials::expiry);
+    node.watchFiles(configFile);
     node.loop.execute(node::lookUpMembers);
     node.loop.every(LOOK_UP_PERIOD_MS, node::lookUpMembers);
     Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "stop"));
@@ -106,14 +116,29 @@ final class Node {
   }
 
   /** Logs a certificate's expiry whenever that is near or past. */
-  void warnOf(Expiry expiry) {
+  void warnOf(Supplier<Expiry> expiry) {
     Runnable check =
         () ->
             expiry
+                .get()
                 .warning(System.currentTimeMillis())
                 .ifPresent(it -> LOG.warn("{} needs a new certificate: {}", id(), it));
     check.run();
     loop.every(EXPIRY_PERIOD_MS, check);
+  }
+
+  private void watchFiles(Path configFile) {
+    files.add(
+        "link certificates", config.keys().linkFiles(), () -> config.keys().renew(credentials));
+    files.add(
+        "peers' addresses",
+        List.of(configFile),
+        () -> config.peersIn(configFile).forEach((id, at) -> addresses.put(id, at.unresolved())));
+    var _ =
+        Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().daemon().name("files").factory())
+            .scheduleWithFixedDelay(
+                files::look, FileWatch.PERIOD_MS, FileWatch.PERIOD_MS, TimeUnit.MILLISECONDS);
   }
 
   /** A member may first be needed while the name service is down. */

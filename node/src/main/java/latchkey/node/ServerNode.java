@@ -19,8 +19,6 @@ import latchkey.config.ServerOptions;
 import latchkey.directory.DirectoryClient;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
-import latchkey.link.CertifiedKey;
-import latchkey.link.Expiry;
 import latchkey.link.Upkeep;
 import latchkey.linux.CpuWait;
 import latchkey.linux.CrowdShare;
@@ -34,6 +32,7 @@ import latchkey.model.Prefix;
 import latchkey.server.Broker;
 import latchkey.server.Hashing;
 import latchkey.server.api.ApiServer;
+import latchkey.server.api.http.ServerTls;
 import latchkey.server.audit.AuditWriter;
 import latchkey.server.device.DevicePorts;
 import latchkey.server.device.WarmUp;
@@ -80,7 +79,7 @@ public final class ServerNode {
   /** What the snapshots prove. They are read while the rest of the server is put together. */
   private final CompletableFuture<View> restored;
 
-  private ServerNode(ServerConfig config) throws IOException {
+  private ServerNode(ServerConfig config, Path configFile) throws IOException {
     this.config = config;
     ProcessConfig process = config.process();
     keyring =
@@ -92,13 +91,13 @@ public final class ServerNode {
     var seal = new Seal(keyring, process.cluster(), process.identity().region());
     snapshots = new Snapshots(new Folder(config.snapshotDir()), seal, metrics);
     restored = supplyAsync(snapshots::restore, Thread.ofPlatform().daemon().name("restore")::start);
-    node = Node.forProcess(process);
+    node = Node.forProcess(process, configFile);
   }
 
   public static void run(Path configFile) throws IOException, InterruptedException {
     CrowdShare share = CROWDED ? CrowdShare.ofThisProcess() : null;
     try (var turn = StartTurn.await()) {
-      new ServerNode(ServerConfig.read(configFile)).run(share, turn);
+      new ServerNode(ServerConfig.read(configFile), configFile).run(share, turn);
     }
   }
 
@@ -119,10 +118,13 @@ public final class ServerNode {
     Broker broker =
         Broker.start(node.around, keyring, audit, restoreMirror(), hashing(), () -> portsOpen);
     log.start(broker::view, broker::timeMs, () -> broker.status().standing().serves());
-    CertifiedKey apiKey = node.config.keys().api();
-    var apiExpiry = Expiry.of("API", apiKey.chain());
-    node.warnOf(apiExpiry);
-    Supplier<Upkeep> upkeep = () -> node.around.link().upkeep().orElseThrow().and(apiExpiry);
+    var apiTls = new ServerTls(node.config.keys().api());
+    node.files.add(
+        "API certificate",
+        node.config.keys().apiFiles(),
+        () -> apiTls.renew(node.config.keys().api()));
+    node.warnOf(apiTls::expiry);
+    Supplier<Upkeep> upkeep = () -> node.around.link().upkeep().orElseThrow().and(apiTls.expiry());
     broker.report(() -> log.note().with(upkeep.get()));
     broker.servers().follow(log::lastKept);
     String region = node.config.identity().region();
@@ -148,7 +150,7 @@ public final class ServerNode {
     node.own(
         ApiServer.start(
             node.resolve(config.api()),
-            apiKey,
+            apiTls,
             broker,
             log.search,
             node.config.cluster(),

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import latchkey.config.LabFile;
+import latchkey.config.Topology;
 import latchkey.lab.Folders;
 import latchkey.lab.Lab;
 import latchkey.runtime.Patience;
@@ -80,6 +81,29 @@ final class Operator {
     List.of(ids).forEach(id -> Folders.delete(dir.resolve(id)));
     issue(ids);
     bringBack("wipe", List.of(ids), begin, lab::start);
+  }
+
+  /** A member's machine is replaced by one at this port, which other regions dial directly. */
+  void move(String id, int port) throws IOException, InterruptedException {
+    double begin = now();
+    stop(List.of(id));
+    Folders.delete(dir.resolve(id));
+    Path file = dir.resolve("topology.yaml");
+    Topology.Member old =
+        Topology.read(file).members().stream()
+            .filter(it -> it.identity().id().equals(id))
+            .findFirst()
+            .orElseThrow();
+    String text = Files.readString(file);
+    for (String region : Lab.REGIONS) {
+      text =
+          text.replaceAll(
+              "\\b" + old.via().getOrDefault(region, old.address()).port() + "\\b",
+              Integer.toString(port));
+    }
+    Files.writeString(file, text);
+    issue();
+    bringBack("wipe", List.of(id), begin, lab::start);
   }
 
   /** The same for all of the directory's machines, which get what this restores from the backup. */

@@ -6,12 +6,12 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Map;
 import latchkey.audit.ClusterSearch;
-import latchkey.link.CertifiedKey;
 import latchkey.linux.Capacity;
 import latchkey.server.Broker;
 import latchkey.server.api.http.Endpoint;
 import latchkey.server.api.http.HttpsListener;
 import latchkey.server.api.http.Limits;
+import latchkey.server.api.http.ServerTls;
 import latchkey.server.metrics.RequestMetrics;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ public final class ApiServer implements AutoCloseable {
   /** Listens at once. Until the broker has a lease, the API says so. */
   public static ApiServer start(
       InetSocketAddress address,
-      CertifiedKey certificate,
+      ServerTls tls,
       Broker broker,
       ClusterSearch auditSearch,
       String cluster,
@@ -59,7 +59,7 @@ public final class ApiServer implements AutoCloseable {
         reads,
         new HttpsListener(
             address,
-            certificate,
+            tls,
             endpoints,
             Limits.of(Capacity.ofThisProcess().https()),
             broker.pressure()::throttle,

@@ -12,7 +12,6 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
@@ -26,7 +25,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import latchkey.link.CertifiedKey;
 import latchkey.link.Transport;
 import latchkey.model.Prefix;
 import latchkey.runtime.Series;
@@ -40,7 +38,7 @@ public final class HttpsListener implements AutoCloseable {
 
   private final Occupancy<ServerConnection> connections;
   private final Map<EventExecutor, StallWatch> watches = new ConcurrentHashMap<>();
-  private final SslContext tls;
+  private final ServerTls tls;
   private final Router router;
   private final Limits limits;
   private final BodyRoom room;
@@ -56,13 +54,13 @@ public final class HttpsListener implements AutoCloseable {
 
   public HttpsListener(
       InetSocketAddress address,
-      CertifiedKey certificate,
+      ServerTls tls,
       List<Endpoint> endpoints,
       Limits limits,
       Function<Throttle.Limits, Throttle> throttles,
       PrometheusRegistry metrics)
       throws IOException {
-    this.tls = ServerTls.of(certificate);
+    this.tls = tls;
     this.router = new Router(endpoints, metrics);
     this.limits = limits;
     room = new BodyRoom(limits.bodiesBytes());
@@ -153,7 +151,7 @@ public final class HttpsListener implements AutoCloseable {
     channel
         .pipeline()
         .addLast(
-            tls.newHandler(channel.alloc(), steps),
+            tls.context().newHandler(channel.alloc(), steps),
             connection.firstByteWatch(),
             new HttpServerCodec(decoding),
             connection);

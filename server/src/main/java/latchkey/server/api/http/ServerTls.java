@@ -3,13 +3,15 @@ package latchkey.server.api.http;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SupportedCipherSuiteFilter;
 import java.io.IOException;
+import java.security.GeneralSecurityException;
 import java.util.List;
 import javax.net.ssl.SSLException;
 import latchkey.link.CertifiedKey;
+import latchkey.link.Expiry;
 import latchkey.link.Tls;
 
 /** TLS 1.3 and 1.2, with forward secrecy and authenticated ciphers only. */
-final class ServerTls {
+public final class ServerTls {
   private static final List<String> CIPHERS =
       List.of(
           "TLS_AES_128_GCM_SHA256",
@@ -22,7 +24,28 @@ final class ServerTls {
           "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384",
           "TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256");
 
-  private ServerTls() {}
+  private volatile SslContext context;
+  private volatile Expiry expiry;
+
+  public ServerTls(CertifiedKey certificate) throws IOException {
+    context = of(certificate);
+    expiry = Expiry.of("API", certificate.chain());
+  }
+
+  /** Shows this one on new connections. It changes nothing if it cannot be used. */
+  public void renew(CertifiedKey certificate) throws IOException, GeneralSecurityException {
+    certificate.checkUsable();
+    context = of(certificate);
+    expiry = Expiry.of("API", certificate.chain());
+  }
+
+  public Expiry expiry() {
+    return expiry;
+  }
+
+  SslContext context() {
+    return context;
+  }
 
   static SslContext of(CertifiedKey certificate) throws IOException {
     try {

@@ -278,7 +278,7 @@ class HttpsListenerTest {
     listener =
         new HttpsListener(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            tls,
+            new ServerTls(tls),
             endpoints,
             limits,
             each -> new Throttle(loop, handshakeLimits.apply(each), () -> 0),
