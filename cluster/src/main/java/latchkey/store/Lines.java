@@ -27,6 +27,11 @@ sealed interface Lines permits FirstLevelLines, CountedLines, NamedLines {
   /** Changes nothing that a snapshot holds, so a member may call it outside the log. */
   LineSummary summary(Line line, long nowMs);
 
+  /** The same by a view that may have marks which came ahead. None does below feature level 5. */
+  default LineSummary summary(Line line, View by, long nowMs) {
+    return summary(line, nowMs);
+  }
+
   /** The same. */
   LoginPage page(StoreRequest.ListLogins request, long nowMs);
 

@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import latchkey.consensus.Done;
 import latchkey.feed.Mirror;
+import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
@@ -61,9 +62,16 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
 
   @Override
   public LineSummary summary(Line line, long nowMs) {
+    return summary(line, mirror.view(), nowMs);
+  }
+
+  @Override
+  public LineSummary summary(Line line, View by, long nowMs) {
     Refusal locked = home.enforcedLocks().against(line);
     Judge.Verdict verdict =
-        locked != null ? new Judge.Verdict(locked, 0) : bookFor(line, nowMs).verdict(line, nowMs);
+        locked != null
+            ? new Judge.Verdict(locked, 0)
+            : bookFor(line, nowMs).verdict(line, by, nowMs);
     return new LineSummary(
         Optional.ofNullable(verdict.refusal()),
         mirror.index(),

@@ -197,6 +197,10 @@ final class Tokens {
     Oldest.drop(forwarded, token -> token.untilMs() <= nowMs, budget, _ -> {});
   }
 
+  Optional<Minted> unspent(Digest hash) {
+    return Optional.ofNullable(unspent.get(hash)).map(Unspent::minted);
+  }
+
   /** Null unless another shard has the token now. */
   @Nullable Forwarded forwarded(Digest hash) {
     return forwarded.get(hash);

@@ -54,12 +54,19 @@ public final class LoginBook {
 
   /** Changes nothing that a snapshot holds, so a member may call it outside the log. */
   public Judge.Verdict verdict(Line asked, long nowMs) {
+    return verdict(asked, mirror.view(), nowMs);
+  }
+
+  /** The same by another view, with more marks. */
+  public Judge.Verdict verdict(Line asked, View by, long nowMs) {
     Line line = kept(asked);
     LineLog log = table.get(LineLog.class, line);
     if (log == null) {
       log = underItsFormerPrefix(line);
     }
-    return log == null ? Judge.Verdict.NO_LOGIN : judge(nowMs).verdict(log);
+    return log == null
+        ? Judge.Verdict.NO_LOGIN
+        : new Judge(by, nowMs, doubts, lostTheUpgrade).verdict(log);
   }
 
   /** The same. Whether the line has logins, and no session is listed for them. */
