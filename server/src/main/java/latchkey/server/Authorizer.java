@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import latchkey.feed.View;
 import latchkey.model.ArgumentLists;
 import latchkey.model.Device;
@@ -54,7 +55,7 @@ public final class Authorizer {
 
   public CompletableFuture<Authorization> exec(Asker asker) {
     return asker.device().platform().looksUpBeforeLogin() || counted.isCounted(asker.line())
-        ? later(asker, null)
+        ? later(asker, null, false)
         : authorize(asker, null, false);
   }
 
@@ -87,11 +88,11 @@ public final class Authorizer {
       Asker asker, @Nullable String command, boolean oldWillDo) {
     Line line = asker.line();
     long nowMs = core.loop.monotonicMs();
-    LineCache.Entry live = core.lease.standing().serves() ? cache.get(line, nowMs) : null;
+    LineCache.Entry live = underALease(line, nowMs);
     Estate estate = core.foresight.estate();
     Rights rights = live == null ? null : live.rights(estate, asker);
     if (live == null || rights == null) {
-      return later(asker, command);
+      return later(asker, command, seemsGood(asker, command));
     }
     if (!oldWillDo && live.isOld(nowMs)) {
       // The read renews the entry or drops it.
@@ -107,17 +108,50 @@ public final class Authorizer {
   }
 
   /** Every time limit counts a pause, so a request that has run out in one is asked once more. */
-  private CompletableFuture<Authorization> later(Asker asker, @Nullable String command) {
+  private CompletableFuture<Authorization> later(
+      Asker asker, @Nullable String command, boolean cached) {
     int pausesBefore = pauses.count();
     var id = counted.new ExecId();
-    return decide(asker, command, id)
+    Supplier<CompletableFuture<Decided>> attempt =
+        () ->
+            cached
+                ? orFromTheCache(decide(asker, command, id), asker, command)
+                : decide(asker, command, id);
+    return attempt
+        .get()
         .exceptionallyCompose(
             failure ->
                 Refused.reasonOf(failure).undecided() && pauses.count() != pausesBefore
-                    ? decide(asker, command, id)
+                    ? attempt.get()
                     : failedFuture(failure))
         .exceptionally(failure -> new Decided(asker, denial(asker, Refused.reasonOf(failure))))
         .thenApply(decided -> audited(decided.asker(), command, decided.answer()));
+  }
+
+  /** A server that gets its CPU in bursts may have time for one round trip, but not for two. */
+  private CompletableFuture<Decided> orFromTheCache(
+      CompletableFuture<Decided> asked, Asker asker, @Nullable String command) {
+    CompletableFuture<Decided> first = asked.copy();
+    var _ =
+        core.loop
+            .call(() -> core.lease.await(Core.DEVICE_PATIENCE_MS))
+            .thenRun(
+                () -> {
+                  long nowMs = core.loop.monotonicMs();
+                  LineCache.Entry live = underALease(asker.line(), nowMs);
+                  Rights rights =
+                      live == null || live.isOld(nowMs)
+                          ? null
+                          : live.rights(core.foresight.estate(), asker);
+                  if (rights != null) {
+                    first.complete(new Decided(asker, byRules(rights, command)));
+                  }
+                });
+    return first;
+  }
+
+  private LineCache.@Nullable Entry underALease(Line line, long nowMs) {
+    return core.lease.standing().serves() ? cache.get(line, nowMs) : null;
   }
 
   private CompletableFuture<Decided> decide(Asker asker, @Nullable String command, ExecId id) {

@@ -80,6 +80,29 @@ class PausedServerTest {
     assertThat(command.await()).isEqualTo(REVOKED);
   }
 
+  @InWorlds
+  void aWokenServerNeedsOnlyItsLeaseToAnswerFromItsCache(long seed) {
+    var world = World.threeRegions(seed);
+    Client west = world.region(WEST);
+    Shell good = west.logIn(MONITOR, ROUTER);
+    Shell revoked = west.logIn(ALICE, ROUTER);
+    var process = west.server().process();
+    assertThat(good.runAt(west.server(), "show version").await()).isEqualTo(PERMITTED);
+    assertThat(revoked.runAt(west.server(), "show version").await()).isEqualTo(PERMITTED);
+    process.pause();
+    assertThat(world.region(EAST).revoke(ALICE)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(3));
+    process.resume();
+
+    var permit = good.runAt(west.server(), "show version");
+    var denial = revoked.runAt(west.server(), "show version");
+    world.runUntil(() -> west.server().broker().status().standing().serves());
+    west.server().machine().setUnplugged(true);
+
+    assertThat(permit.await()).isEqualTo(PERMITTED);
+    assertThat(denial.await()).isNotEqualTo(PERMITTED);
+  }
+
   private static void pauseAfter(int steps, Client client, long pauseMs) {
     var process = client.server().process();
     process.interruptAfter(steps, process::pause);
