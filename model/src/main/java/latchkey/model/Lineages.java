@@ -1,5 +1,8 @@
 package latchkey.model;
 
+import static java.util.stream.Collectors.toCollection;
+import java.util.TreeSet;
+import java.util.Map;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayDeque;
@@ -90,6 +93,28 @@ public record Lineages(
       placesLeftSince(heir, -1).forEach(place -> names.add(place.name()));
     }
     return names;
+  }
+
+  /** The other records that have taken a box from one of these devices, since its index. */
+  Set<String> heirsOf(Map<String, Long> devices) {
+    if (devices.isEmpty()) {
+      return Set.of();
+    }
+    return byName
+        .values()
+        .filter(heir -> inheritsFrom(heir, devices))
+        .map(heir -> heir.place().name())
+        .collect(toCollection(TreeSet::new));
+  }
+
+  private boolean inheritsFrom(Lineage heir, Map<String, Long> devices) {
+    return placesLeftSince(heir, -1)
+        .map(Place::name)
+        .filter(name -> devices.containsKey(name) && !name.equals(heir.place().name()))
+        .anyMatch(
+            name ->
+                placesLeftSince(heir, devices.getOrDefault(name, 0L) - 1)
+                    .anyMatch(place -> place.name().equals(name)));
   }
 
   /** The record by which Disconnect-Requests are sent for a device's lines, if any are. */

@@ -12,6 +12,7 @@ package latchkey.model;
  * @param crossedAt the newest {@link Tenure#crossedAt} of any address that the device has had
  * @param closedAt the newest close
  * @param closeSaw the index that this close named
+ * @param sweptAt the newest that retired the names of sign-ins too, and so at most {@code retiredAt}
  */
 public record Retirement(
     String name,
@@ -20,11 +21,11 @@ public record Retirement(
     long endedAt,
     long crossedAt,
     long closedAt,
-    long closeSaw) {
+    long closeSaw, long sweptAt) {
   public static final Retirement NONE = none("");
 
   static Retirement none(String name) {
-    return new Retirement(name, 0, 0, 0, 0, 0, 0);
+    return new Retirement(name, 0, 0, 0, 0, 0, 0, 0);
   }
 
   /** Whether the plain name waits for a close. */
@@ -33,24 +34,27 @@ public record Retirement(
   }
 
   Retirement retired(long index) {
-    return new Retirement(name, index, index, endedAt, crossedAt, closedAt, closeSaw);
+    return new Retirement(name, index, index, endedAt, crossedAt, closedAt, closeSaw, index); }
+
+  Retirement withoutStandingNames(long index) {
+    return new Retirement(name, index, index, endedAt, crossedAt, closedAt, closeSaw, sweptAt);
   }
 
   Retirement retagged(long index) {
-    return new Retirement(name, retiredAt, index, endedAt, crossedAt, closedAt, closeSaw);
+    return new Retirement(name, retiredAt, index, endedAt, crossedAt, closedAt, closeSaw, sweptAt);
   }
 
   Retirement ended(long index) {
-    return new Retirement(name, retiredAt, retaggedAt, index, crossedAt, closedAt, closeSaw);
+    return new Retirement(name, retiredAt, retaggedAt, index, crossedAt, closedAt, closeSaw, sweptAt);
   }
 
   Retirement crossed(long index) {
     return new Retirement(
-        name, retiredAt, retaggedAt, endedAt, Math.max(index, crossedAt), closedAt, closeSaw);
+        name, retiredAt, retaggedAt, endedAt, Math.max(index, crossedAt), closedAt, closeSaw, sweptAt);
   }
 
   Retirement closed(long index, long saw) {
     return new Retirement(
-        name, retiredAt, retaggedAt, endedAt, crossedAt, index, Math.max(saw, closeSaw));
+        name, retiredAt, retaggedAt, endedAt, crossedAt, index, Math.max(saw, closeSaw), sweptAt);
   }
 }

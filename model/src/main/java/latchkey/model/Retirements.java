@@ -1,5 +1,7 @@
 package latchkey.model;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
@@ -22,9 +24,9 @@ public record Retirements(
     Retirement era,
     Table<String, Retirement> principals,
     Table<String, Retirement> devices,
-    Tenures tenures) {
+    Tenures tenures, Salt salt) {
   public static final Retirements NONE =
-      new Retirements(0, Retirement.NONE, Table.empty(), Table.empty(), Tenures.NONE);
+      new Retirements(0, Retirement.NONE, Table.empty(), Table.empty(), Tenures.NONE, Salt.NONE);
 
   public static Retirements of(
       long begunAt,
@@ -33,7 +35,7 @@ public record Retirements(
       Collection<Retirement> devices,
       Collection<Tenure> tenures) {
     return new Retirements(
-        begunAt, era, byName(principals), byName(devices), Tenures.NONE.with(tenures));
+        begunAt, era, byName(principals), byName(devices), Tenures.NONE.with(tenures), Salt.NONE);
   }
 
   /** With nothing retired yet. */
@@ -51,7 +53,7 @@ public record Retirements(
             .filter(address -> estate.deviceAt(address) == null)
             .map(address -> Tenure.lost(address, index))
             .toList();
-    return new Retirements(begunAt, era, principals, devices, tenures.with(lost));
+    return new Retirements(begunAt, era, principals, devices, tenures.with(lost), salt);
   }
 
   public Retirement ofPrincipal(String name) {
@@ -87,8 +89,30 @@ public record Retirements(
     return with(subjects, it -> it.retired(index), tenures.afterMarksOn(marked, index));
   }
 
+  /**
+   * After revocations or locks of these subjects. A shell that was opened under one of the devices
+   * may be on a box that has another record by now, where it shares a standing name's line. No
+   * sign-in's name is the same under two records, so those stay.
+   */
+  public Retirements marking(List<Subject> subjects, long index, Lineages lineages) {
+    Map<String, Long> lastMarks = new HashMap<>();
+    subjects.stream()
+        .filter(it -> it.kind() == Subject.Kind.DEVICE)
+        .forEach(it -> lastMarks.put(it.device(), of(it).sweptAt()));
+    Set<String> heirs = lineages.heirsOf(lastMarks);
+    return with(
+            heirs.stream().map(Subject::device).toList(),
+            it -> it.withoutStandingNames(index),
+            tenures.afterMarksOn(heirs, index))
+        .retiring(subjects, index);
+  }
+
+  public Retirements salted(Salt drawn) {
+    return new Retirements(begunAt, era, principals, devices, tenures, drawn);
+  }
+
   public Retirements retiringTheEra(long index) {
-    return new Retirements(begunAt, era.retired(index), principals, devices, tenures);
+    return new Retirements(begunAt, era.retired(index), principals, devices, tenures, salt);
   }
 
   /** After edits that ended every login on these devices. */
@@ -102,7 +126,7 @@ public record Retirements(
             eraToo && era.isOpen() ? era.closed(index, saw) : era,
             principals,
             devices,
-            tenures)
+            tenures, salt)
         .with(subjects, it -> it.closed(index, saw), tenures);
   }
 
@@ -110,7 +134,7 @@ public record Retirements(
   public Retirements following(Estate before, Estate after, List<String> edited, long index) {
     var change = new AddressChange(this, before, after, index);
     change.follow(edited);
-    return new Retirements(begunAt, era, principals, change.devices(), change.tenures());
+    return new Retirements(begunAt, era, principals, change.devices(), change.tenures(), salt);
   }
 
   private Retirements with(List<Subject> subjects, UnaryOperator<Retirement> change, Tenures next) {
@@ -123,7 +147,7 @@ public record Retirements(
         change(ofPrincipals, subject.principal(), change);
       }
     }
-    return new Retirements(begunAt, era, ofPrincipals.done(), ofDevices.done(), next);
+    return new Retirements(begunAt, era, ofPrincipals.done(), ofDevices.done(), next, salt);
   }
 
   static void change(

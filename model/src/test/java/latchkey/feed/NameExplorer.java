@@ -153,7 +153,7 @@ final class NameExplorer {
       causes.add(Cause.ERA);
     } else if (change.delta() instanceof Delta.Marked(List<Mark> marks)) {
       Mark.revokedBy(marks).stream()
-          .filter(subject -> hits(subject, login.token, record))
+          .filter(subject -> hits(subject, login.token))
           .forEach(subject -> causes.add(causeOf(subject)));
     } else if (change.delta() instanceof Delta.Closed close && login.line.number() == 0) {
       boolean ended =
@@ -185,12 +185,11 @@ final class NameExplorer {
     state.logins.removeIf(it -> anyRevoked && it.revokedBy.isEmpty() != (it.box == 0));
   }
 
-  private static boolean hits(Subject subject, Minted token, String record) {
-    return switch (subject.kind()) {
+  private static boolean hits(Subject subject, Minted token) { return switch (subject.kind()) {
       case PRINCIPAL, KEY -> true;
       case SIGN_IN -> subject.serial() == token.signIn().serial();
       case TOKEN -> subject.serial() == token.serial();
-      case DEVICE -> subject.device().equals(token.device()) && record.equals(token.device());
+      case DEVICE -> subject.device().equals(token.device()) ;
     };
   }
 

@@ -29,6 +29,9 @@ final class Retirements {
   /** Those that give a record a closed index. They change its tags, and leave its plain name. */
   private final Set<Retirement> bornClosed = new HashSet<>();
 
+  /** Those of a record whose box was a device's before that was marked. Sign-ins keep their names. */
+  private final Set<Retirement> ofStandingNames = new HashSet<>();
+
   private final History history;
   private final Inventory inventory;
   private final Revocations revocations;
@@ -48,6 +51,16 @@ final class Retirements {
                     index,
                     index > commitIndex,
                     subject.kind() == Subject.Kind.TOKEN ? subject.device() : "")));
+    var late = new ArrayList<Retirement>();
+    for (Retirement mark : all) {
+      if (mark.owner.kind() == Subject.Kind.DEVICE) {
+        earlierHeirsOf(mark)
+            .forEach(name -> late.add(new Retirement(Subject.device(name), mark.index, false, "")));
+      }
+    }
+    late.removeAll(all);
+    ofStandingNames.addAll(late);
+    all.addAll(late);
     inventory.steps().forEach(this::passOn);
   }
 
@@ -81,7 +94,7 @@ final class Retirements {
   /** Whether the name of this mint's sign-in on its device may differ between these views. */
   boolean mayChangeTheSignInName(History.Mint mint, Span span) {
     String device = mint.device().name();
-    return of(Subject.device(device)).anyMatch(it -> span.crosses(it.index))
+    return of(Subject.device(device)).anyMatch(it -> span.crosses(it.index) && !ofStandingNames.contains(it))
         || inventory.stepsIn(span).anyMatch(step -> step.ends(device) || step.adds(device))
         || hasAMarkedToken(mint, span);
   }
@@ -147,6 +160,20 @@ final class Retirements {
     all.addAll(heirs);
     heirs.removeAll(open);
     bornClosed.addAll(heirs);
+  }
+
+  /** The records that an address has passed to before this mark, from its device or an heir. */
+  private Set<String> earlierHeirsOf(Retirement mark) {
+    var reached = new HashSet<>(Set.of(mark.owner.device()));
+    var held = new HashSet<Prefix>();
+    for (Inventory.Version version : inventory.in(new Span(0, mark.index)).toList()) {
+      held.forEach(address -> version.at(address).ifPresent(heir -> reached.add(heir.name())));
+      history.addresses().stream()
+          .filter(address -> reached.contains(version.nameAt(address)))
+          .forEach(held::add);
+    }
+    reached.remove(mark.owner.device());
+    return reached;
   }
 
   private Set<String> heirsOf(Retirement retirement, Inventory.Step step) {

@@ -36,7 +36,7 @@ final class Revocations {
   private final List<LockHere> localLocks;
   private final Map<Subject, History.Mint> tokens = new HashMap<>();
   private final History history;
-  private final Inventory inventory;
+  
 
   /** The upgrade retires the principals whose shells were barred, whatever the mark was on. */
   private final long commitIndex;
@@ -51,7 +51,7 @@ final class Revocations {
   Revocations(History history, Inventory inventory, long commitIndex) {
     this.commitIndex = commitIndex;
     this.history = history;
-    this.inventory = inventory;
+    
     history.mints.stream()
         .filter(mint -> mint.attempt().outcome().isYes())
         .forEach(mint -> tokens.put(Subject.ofId(mint.attempt().value().id()), mint));
@@ -110,7 +110,7 @@ final class Revocations {
         saved ->
             saved.index <= index
                 && hits(saved, mint, mint.attempt().endedMs() < saved.sentMs)
-                && isAbout(saved, login.box())
+                
                 && !(login.hasThePlainName() && isClosedOver(saved, login, request.endedMs())));
   }
 
@@ -201,13 +201,7 @@ final class Revocations {
     return !any(saved -> saved.sentMs > issuedByMs && saved.index <= epoch);
   }
 
-  /** A mark on a device is about the boxes that its record has at that index. */
-  private boolean isAbout(SavedMark saved, Box box) {
-    Subject subject = saved.mark.subject();
-    return subject.kind() != Subject.Kind.DEVICE
-        || (inventory.at(saved.index).records().containsKey(subject.device())
-            && history.recordAt(box, saved.index).name().equals(subject.device()));
-  }
+  
 
   private boolean isClosedOver(SavedMark saved, Login login, long byMs) {
     boolean isOnADevice = saved.mark.subject().kind() == Subject.Kind.DEVICE;
