@@ -1,5 +1,13 @@
 package latchkey.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import latchkey.consensus.floor.FloorOverride;
+import java.util.function.LongUnaryOperator;
+import java.time.Instant;
+import latchkey.simulation.machine.Scheduler;
+import latchkey.wire.Feature;
+import latchkey.model.Settings;
+import java.util.Map;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.LOCKED;
@@ -65,6 +73,37 @@ class OneEraTwiceTest {
     assertThat(viewIn(WEST).marks().horizon()).isGreaterThan(earlier.index());
   }
 
+  /** Those levels are frozen, so both histories use the very same indexes. */
+  @ParameterizedTest
+  @CsvSource({"1, RESTORE", "2, RESTORE", "1, OVERRIDE"})
+  void soDoesOneIfTheDataIsFromBeforeTheUpgrade(long seed, Way way) {
+    world = new World(new Scheduler(seed), Settings.parse(Map.of()), new Tally());
+    world.foundAt(Feature.LOGIN_NAMES.level() - 1);
+    world.boot();
+    world.runFor(ofSeconds(10));
+    backUp();
+    loseAllAndUpgrade(way);
+    Shell stolen = logInUnderTheStandingName();
+    assertThat(world.region(WEST).revoke(stolen)).isEqualTo(SAVED);
+
+    loseAllAndUpgrade(way);
+
+    Shell good = logInUnderTheStandingName();
+    assertThat(good.run("show version")).isEqualTo(PERMITTED);
+    assertThat(stolen.run("show version")).isNotEqualTo(PERMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3600, 4096})
+  void theOutputOfARestoreThatIsUsedAgainLaterGetsHigherIndexes(long laterS) {
+    long firstMs = Instant.parse("2027-03-01T10:00:00Z").toEpochMilli();
+    long era = FloorOverride.eraAfter(0, firstMs);
+    LongUnaryOperator firstIndex =
+        ms -> Eras.firstIndexOf(FloorOverride.eraBegunAt(era, ms), FloorOverride.secondInEra(era, ms));
+
+    assertThat(firstIndex.applyAsLong(firstMs + 1000 * laterS)).isGreaterThan(firstIndex.applyAsLong(firstMs));
+  }
+
   @InWorlds
   void aWitnessThatMissedTheSecondTimeHandsOverItsLocks(long seed) {
     begin(seed);
@@ -89,6 +128,17 @@ class OneEraTwiceTest {
   /** Returns as a minute begins. */
   private void begin(long seed) {
     world = World.threeRegions(seed);
+    backUp();
+  }
+
+  private void loseAllAndUpgrade(Way way) {
+    loseAll(Region.ALL, way);
+    world.region(WEST).server().upgrade().awaitYes();
+    assertThat(world.region(WEST).revoke(DEPLOY)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(1));
+  }
+
+  private void backUp() {
     backup = recovery().backUp();
     world.directory().getFirst().backUp();
     world.runFor(ofMillis(60_000 - world.scheduler().wallMs() % 60_000));

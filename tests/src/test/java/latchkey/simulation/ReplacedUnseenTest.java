@@ -1,5 +1,10 @@
 package latchkey.simulation;
 
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static java.time.Duration.ofMillis;
+import latchkey.simulation.machine.Machine;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.BARRED;
 import static latchkey.simulation.world.Outcome.NO_LOGIN;
@@ -93,6 +98,48 @@ class ReplacedUnseenTest {
     world.runFor(ofSeconds(15));
 
     assertDeniedOnceRevoked(stolen, west);
+  }
+
+  /** The old record's shard and one server lag behind a revocation and a rename, within a lease. */
+  @InWorlds
+  void atALaggingShardOfItsFormerName(long seed) {
+    var world = World.withSpareShards(seed, 1);
+    var west = world.region(WEST);
+    west.server().growTo(WEST, world.mostShardsIn(WEST)).awaitYes();
+    world.runUntil(() -> world.grownLayout().growths().latestIn(WEST.number()).isFinished());
+    Device old = recordIn(world, 1);
+    Device renamed = recordIn(world, 0);
+    assertThat(west.apply(new Edit.PutDevice(old))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    Box box = world.history().box(old);
+    var lagging = world.server(WEST, 1);
+    var good = west.signIn(BACKUP);
+    Shell stolen = lagging.connect(lagging.signIn(BACKUP), old, box, "tty0");
+    List<Machine> behind =
+        Stream.concat(world.shard(WEST, 1).stream(), Stream.of(lagging.server())).map(Node::machine).toList();
+    behind.forEach(it -> it.isolate(other -> !behind.contains(other), true, true));
+
+    var rename = List.<Edit>of(new Edit.RemoveDevice(old.name()), new Edit.PutDevice(renamed));
+    var renaming = world.history().edits(rename).sendTo(west.server());
+    assertThat(west.revoke(stolen)).isEqualTo(SAVED);
+    renaming.awaitYes();
+    west.connect(good, renamed, box, "tty0").redeemAt(west.server());
+    world.runFor(ofMillis(50));
+    assertThat(lagging.redeem(stolen).isYes()).isTrue();
+    world.runFor(ofSeconds(3));
+    behind.forEach(Machine::rejoin);
+    world.runFor(ofSeconds(5));
+
+    assertThat(west.run(stolen, COMMAND)).isIn(REVOKED, BARRED, NO_LOGIN);
+    assertThat(west.open(west.connect(good, renamed, box, "tty1")).run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  private static Device recordIn(World world, int shard) {
+    return IntStream.range(0, 100)
+        .mapToObj(it -> Population.device("edge-" + it, Prefix.parse("10.9.0.1"), WEST, Platform.IOS))
+        .filter(it -> world.grownLayout().homeOf(it).number() == shard)
+        .findFirst()
+        .orElseThrow();
   }
 
   private static Shell logIn(Client client, Device record, Box box) {

@@ -1,0 +1,55 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Platform;
+import latchkey.model.Prefix;
+import latchkey.model.Subject;
+import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+
+/** A mark on a device hits its shells, whichever record their box has by then (P6). */
+class FormerRecordsTest {
+  private static final String COMMAND = "show version";
+
+  @InWorlds
+  void aShellGetsNoRightsUnderItsBoxsLaterName(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    Device first = record("first", "10.9.0.1");
+    Device second = record("second", "10.9.0.1");
+    Device third = record("third", "10.9.0.1");
+    var job = west.signIn(BACKUP);
+    assertThat(west.apply(new Edit.PutDevice(first))).isEqualTo(SAVED);
+    Shell stolen = west.open(west.connectAs(BACKUP, job, first));
+    assertThat(west.apply(new Edit.PutDevice(record("first", "10.9.0.2")), new Edit.PutDevice(second))).isEqualTo(SAVED);
+    assertThat(west.apply(new Edit.RemoveDevice("second"), new Edit.PutDevice(third))).isEqualTo(SAVED);
+    west.open(west.connectAs(BACKUP, job, third));
+    Shell underItsOwnName = west.logIn(job, third);
+
+    assertThat(west.revoke(Subject.device("first"))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    west.redeem(west.connectAs(BACKUP, job, third));
+
+    assertThat(stolen.run(COMMAND)).isNotEqualTo(PERMITTED);
+    assertThat(underItsOwnName.run(COMMAND)).isEqualTo(PERMITTED);
+
+    String standing = west.connect(job, third).mint().attempt().value().standingUser();
+    Shell later = west.open(west.connectAs(standing, job, third));
+    assertThat(west.revoke(Subject.device("first"))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    assertThat(later.run(COMMAND)).as("after a second mark").isEqualTo(PERMITTED);
+  }
+
+  private static Device record(String name, String address) {
+    return Population.device(name, Prefix.parse(address), WEST, Platform.EOS);
+  }
+}
