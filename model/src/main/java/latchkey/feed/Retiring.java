@@ -19,7 +19,8 @@ final class Retiring {
     View after = step.view();
     long index = after.index();
     return switch (delta) {
-      case Delta.Marked(List<Mark> marks) -> old.marking(Mark.revokedBy(marks), index, after.estate().lineages());
+      case Delta.Marked(List<Mark> marks) ->
+          old.marking(Mark.revokedBy(marks), index, after.estate().lineages());
       case Delta.Edited _, Delta.SwitchedOn _ -> afterEdits(before, step);
       case Delta.Closed(List<Subject> subjects, boolean era, long saw) ->
           old.closing(subjects, era, index, saw);

@@ -12,7 +12,8 @@ package latchkey.model;
  * @param crossedAt the newest {@link Tenure#crossedAt} of any address that the device has had
  * @param closedAt the newest close
  * @param closeSaw the index that this close named
- * @param sweptAt the newest that retired the names of sign-ins too, and so at most {@code retiredAt}
+ * @param sweptAt the newest that retired the names of sign-ins too, and so at most {@code
+ *     retiredAt}
  */
 public record Retirement(
     String name,
@@ -21,7 +22,8 @@ public record Retirement(
     long endedAt,
     long crossedAt,
     long closedAt,
-    long closeSaw, long sweptAt) {
+    long closeSaw,
+    long sweptAt) {
   public static final Retirement NONE = none("");
 
   static Retirement none(String name) {
@@ -34,7 +36,8 @@ public record Retirement(
   }
 
   Retirement retired(long index) {
-    return new Retirement(name, index, index, endedAt, crossedAt, closedAt, closeSaw, index); }
+    return new Retirement(name, index, index, endedAt, crossedAt, closedAt, closeSaw, index);
+  }
 
   Retirement withoutStandingNames(long index) {
     return new Retirement(name, index, index, endedAt, crossedAt, closedAt, closeSaw, sweptAt);
@@ -45,12 +48,20 @@ public record Retirement(
   }
 
   Retirement ended(long index) {
-    return new Retirement(name, retiredAt, retaggedAt, index, crossedAt, closedAt, closeSaw, sweptAt);
+    return new Retirement(
+        name, retiredAt, retaggedAt, index, crossedAt, closedAt, closeSaw, sweptAt);
   }
 
   Retirement crossed(long index) {
     return new Retirement(
-        name, retiredAt, retaggedAt, endedAt, Math.max(index, crossedAt), closedAt, closeSaw, sweptAt);
+        name,
+        retiredAt,
+        retaggedAt,
+        endedAt,
+        Math.max(index, crossedAt),
+        closedAt,
+        closeSaw,
+        sweptAt);
   }
 
   Retirement closed(long index, long saw) {

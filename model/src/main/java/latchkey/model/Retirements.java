@@ -1,12 +1,12 @@
 package latchkey.model;
 
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -24,7 +24,8 @@ public record Retirements(
     Retirement era,
     Table<String, Retirement> principals,
     Table<String, Retirement> devices,
-    Tenures tenures, Salt salt) {
+    Tenures tenures,
+    Salt salt) {
   public static final Retirements NONE =
       new Retirements(0, Retirement.NONE, Table.empty(), Table.empty(), Tenures.NONE, Salt.NONE);
 
@@ -126,7 +127,8 @@ public record Retirements(
             eraToo && era.isOpen() ? era.closed(index, saw) : era,
             principals,
             devices,
-            tenures, salt)
+            tenures,
+            salt)
         .with(subjects, it -> it.closed(index, saw), tenures);
   }
 

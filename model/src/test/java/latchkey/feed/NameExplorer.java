@@ -185,11 +185,12 @@ final class NameExplorer {
     state.logins.removeIf(it -> anyRevoked && it.revokedBy.isEmpty() != (it.box == 0));
   }
 
-  private static boolean hits(Subject subject, Minted token) { return switch (subject.kind()) {
+  private static boolean hits(Subject subject, Minted token) {
+    return switch (subject.kind()) {
       case PRINCIPAL, KEY -> true;
       case SIGN_IN -> subject.serial() == token.signIn().serial();
       case TOKEN -> subject.serial() == token.serial();
-      case DEVICE -> subject.device().equals(token.device()) ;
+      case DEVICE -> subject.device().equals(token.device());
     };
   }
 

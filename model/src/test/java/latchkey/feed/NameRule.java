@@ -63,7 +63,14 @@ enum NameRule {
 
   private static Retirement withIndex(Retirement it, long index) {
     return new Retirement(
-        it.name(), index, index, it.endedAt(), it.crossedAt(), it.closedAt(), it.closeSaw(), Math.min(index, it.sweptAt()));
+        it.name(),
+        index,
+        index,
+        it.endedAt(),
+        it.crossedAt(),
+        it.closedAt(),
+        it.closeSaw(),
+        Math.min(index, it.sweptAt()));
   }
 
   private Tenure ofAddress(Tenure it) {

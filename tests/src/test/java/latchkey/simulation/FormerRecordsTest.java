@@ -30,8 +30,11 @@ class FormerRecordsTest {
     var job = west.signIn(BACKUP);
     assertThat(west.apply(new Edit.PutDevice(first))).isEqualTo(SAVED);
     Shell stolen = west.open(west.connectAs(BACKUP, job, first));
-    assertThat(west.apply(new Edit.PutDevice(record("first", "10.9.0.2")), new Edit.PutDevice(second))).isEqualTo(SAVED);
-    assertThat(west.apply(new Edit.RemoveDevice("second"), new Edit.PutDevice(third))).isEqualTo(SAVED);
+    assertThat(
+            west.apply(new Edit.PutDevice(record("first", "10.9.0.2")), new Edit.PutDevice(second)))
+        .isEqualTo(SAVED);
+    assertThat(west.apply(new Edit.RemoveDevice("second"), new Edit.PutDevice(third)))
+        .isEqualTo(SAVED);
     west.open(west.connectAs(BACKUP, job, third));
     Shell underItsOwnName = west.logIn(job, third);
 

@@ -1,13 +1,5 @@
 package latchkey.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import latchkey.consensus.floor.FloorOverride;
-import java.util.function.LongUnaryOperator;
-import java.time.Instant;
-import latchkey.simulation.machine.Scheduler;
-import latchkey.wire.Feature;
-import latchkey.model.Settings;
-import java.util.Map;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.LOCKED;
@@ -19,11 +11,17 @@ import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
+import latchkey.consensus.floor.FloorOverride;
 import latchkey.feed.Backup;
 import latchkey.feed.Eras;
 import latchkey.feed.View;
+import latchkey.model.Settings;
 import latchkey.model.Subject;
+import latchkey.simulation.machine.Scheduler;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
@@ -32,8 +30,10 @@ import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.wire.Feature;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The directory goes back to one old state twice in a minute, and so gets one era twice (P6). */
 class OneEraTwiceTest {
@@ -99,9 +99,12 @@ class OneEraTwiceTest {
     long firstMs = Instant.parse("2027-03-01T10:00:00Z").toEpochMilli();
     long era = FloorOverride.eraAfter(0, firstMs);
     LongUnaryOperator firstIndex =
-        ms -> Eras.firstIndexOf(FloorOverride.eraBegunAt(era, ms), FloorOverride.secondInEra(era, ms));
+        ms ->
+            Eras.firstIndexOf(
+                FloorOverride.eraBegunAt(era, ms), FloorOverride.secondInEra(era, ms));
 
-    assertThat(firstIndex.applyAsLong(firstMs + 1000 * laterS)).isGreaterThan(firstIndex.applyAsLong(firstMs));
+    assertThat(firstIndex.applyAsLong(firstMs + 1000 * laterS))
+        .isGreaterThan(firstIndex.applyAsLong(firstMs));
   }
 
   @InWorlds

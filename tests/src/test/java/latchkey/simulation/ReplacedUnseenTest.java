@@ -1,13 +1,10 @@
 package latchkey.simulation;
 
-import static latchkey.simulation.world.Outcome.PERMITTED;
 import static java.time.Duration.ofMillis;
-import latchkey.simulation.machine.Machine;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.BARRED;
 import static latchkey.simulation.world.Outcome.NO_LOGIN;
+import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Population.BACKUP;
@@ -17,10 +14,13 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
+import latchkey.simulation.machine.Machine;
 import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Member;
@@ -116,7 +116,9 @@ class ReplacedUnseenTest {
     var good = west.signIn(BACKUP);
     Shell stolen = lagging.connect(lagging.signIn(BACKUP), old, box, "tty0");
     List<Machine> behind =
-        Stream.concat(world.shard(WEST, 1).stream(), Stream.of(lagging.server())).map(Node::machine).toList();
+        Stream.concat(world.shard(WEST, 1).stream(), Stream.of(lagging.server()))
+            .map(Node::machine)
+            .toList();
     behind.forEach(it -> it.isolate(other -> !behind.contains(other), true, true));
 
     var rename = List.<Edit>of(new Edit.RemoveDevice(old.name()), new Edit.PutDevice(renamed));
@@ -131,12 +133,14 @@ class ReplacedUnseenTest {
     world.runFor(ofSeconds(5));
 
     assertThat(west.run(stolen, COMMAND)).isIn(REVOKED, BARRED, NO_LOGIN);
-    assertThat(west.open(west.connect(good, renamed, box, "tty1")).run(COMMAND)).isEqualTo(PERMITTED);
+    assertThat(west.open(west.connect(good, renamed, box, "tty1")).run(COMMAND))
+        .isEqualTo(PERMITTED);
   }
 
   private static Device recordIn(World world, int shard) {
     return IntStream.range(0, 100)
-        .mapToObj(it -> Population.device("edge-" + it, Prefix.parse("10.9.0.1"), WEST, Platform.IOS))
+        .mapToObj(
+            it -> Population.device("edge-" + it, Prefix.parse("10.9.0.1"), WEST, Platform.IOS))
         .filter(it -> world.grownLayout().homeOf(it).number() == shard)
         .findFirst()
         .orElseThrow();

@@ -2,11 +2,11 @@ package latchkey.simulation;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
-import static latchkey.simulation.world.Population.ROUTER;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.ROUTER;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,7 +59,11 @@ class RestoredWitnessTest {
     logInAndBackUp(seed);
     world.cutOff(WEST);
     world.runFor(ofSeconds(5));
-    world.history().lockHere(Subject.principal(BACKUP), Population.adminSignIn(), WEST).sendTo(other).awaitYes();
+    world
+        .history()
+        .lockHere(Subject.principal(BACKUP), Population.adminSignIn(), WEST)
+        .sendTo(other)
+        .awaitYes();
 
     restore();
 
@@ -89,7 +93,11 @@ class RestoredWitnessTest {
 
   private void logInAndBackUp(long seed) {
     world = World.threeRegions(seed, Map.of("snapshot_interval", "1s"));
-    stores = world.groups().stream().flatMap(List::stream).filter(it -> it.region() == WEST && it.shard() != null).toList();
+    stores =
+        world.groups().stream()
+            .flatMap(List::stream)
+            .filter(it -> it.region() == WEST && it.shard() != null)
+            .toList();
     other = world.server(WEST, 1).server();
     shell = world.region(WEST).logIn(BACKUP, ROUTER);
     world.runFor(ofSeconds(1));

@@ -30,4 +30,9 @@ public record FloorOverride(String reason, Consumer<String> audit) {
   public static long secondInEra(long era, long timeMs) {
     return FloorRules.secondInEra(era, timeMs);
   }
+
+  /** This era, and one more for each time that its {@link #secondInEra} has started again. */
+  public static long eraBegunAt(long era, long timeMs) {
+    return FloorRules.eraBegunAt(era, timeMs);
+  }
 }

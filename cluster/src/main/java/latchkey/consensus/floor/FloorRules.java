@@ -81,11 +81,19 @@ final class FloorRules {
   }
 
   static long secondInEra(long era, long timeMs) {
+    return Math.floorMod(secondsInto(era, timeMs), SECONDS_TOLD_APART);
+  }
+
+  static long eraBegunAt(long era, long timeMs) {
+    long laps = secondsInto(era, timeMs) / SECONDS_TOLD_APART;
+    return Math.max(era, Math.min(era + laps, LAST_BY_THE_CLOCK));
+  }
+
+  private static long secondsInto(long era, long timeMs) {
     long slowed = LAST_BY_THE_MINUTE + (era - LAST_BY_THE_MINUTE) * MINUTES_PER_LATER_ERA;
     // A disk of the present era takes the next one before the clock gives it.
     Instant from =
         FIRST_ERA.plus(Duration.ofMinutes(Math.max(era, slowed) - MINUTES_PER_LATER_ERA));
-    return Math.floorMod(
-        Duration.between(from, Instant.ofEpochMilli(timeMs)).toSeconds(), SECONDS_TOLD_APART);
+    return Duration.between(from, Instant.ofEpochMilli(timeMs)).toSeconds();
   }
 }

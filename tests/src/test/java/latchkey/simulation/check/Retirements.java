@@ -29,7 +29,9 @@ final class Retirements {
   /** Those that give a record a closed index. They change its tags, and leave its plain name. */
   private final Set<Retirement> bornClosed = new HashSet<>();
 
-  /** Those of a record whose box was a device's before that was marked. Sign-ins keep their names. */
+  /**
+   * Those of a record whose box was a device's before that was marked. Sign-ins keep their names.
+   */
   private final Set<Retirement> ofStandingNames = new HashSet<>();
 
   private final History history;
@@ -94,7 +96,8 @@ final class Retirements {
   /** Whether the name of this mint's sign-in on its device may differ between these views. */
   boolean mayChangeTheSignInName(History.Mint mint, Span span) {
     String device = mint.device().name();
-    return of(Subject.device(device)).anyMatch(it -> span.crosses(it.index) && !ofStandingNames.contains(it))
+    return of(Subject.device(device))
+            .anyMatch(it -> span.crosses(it.index) && !ofStandingNames.contains(it))
         || inventory.stepsIn(span).anyMatch(step -> step.ends(device) || step.adds(device))
         || hasAMarkedToken(mint, span);
   }

@@ -36,7 +36,6 @@ final class Revocations {
   private final List<LockHere> localLocks;
   private final Map<Subject, History.Mint> tokens = new HashMap<>();
   private final History history;
-  
 
   /** The upgrade retires the principals whose shells were barred, whatever the mark was on. */
   private final long commitIndex;
@@ -51,7 +50,7 @@ final class Revocations {
   Revocations(History history, Inventory inventory, long commitIndex) {
     this.commitIndex = commitIndex;
     this.history = history;
-    
+
     history.mints.stream()
         .filter(mint -> mint.attempt().outcome().isYes())
         .forEach(mint -> tokens.put(Subject.ofId(mint.attempt().value().id()), mint));
@@ -110,7 +109,6 @@ final class Revocations {
         saved ->
             saved.index <= index
                 && hits(saved, mint, mint.attempt().endedMs() < saved.sentMs)
-                
                 && !(login.hasThePlainName() && isClosedOver(saved, login, request.endedMs())));
   }
 
@@ -200,8 +198,6 @@ final class Revocations {
   boolean comeAfter(long epoch, long issuedByMs) {
     return !any(saved -> saved.sentMs > issuedByMs && saved.index <= epoch);
   }
-
-  
 
   private boolean isClosedOver(SavedMark saved, Login login, long byMs) {
     boolean isOnADevice = saved.mark.subject().kind() == Subject.Kind.DEVICE;
