@@ -54,4 +54,8 @@ sealed interface DirectoryCommand {
    */
   @Since(5)
   record Upgrade(int level, long basis, List<Subject> retired) implements DirectoryCommand {}
+
+  /** Gives login names this salt, if they need one. */
+  @Since(5)
+  record AddSalt(long salt) implements DirectoryCommand {}
 }

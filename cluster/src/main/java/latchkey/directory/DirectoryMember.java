@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
 import latchkey.consensus.GroupClient;
 import latchkey.consensus.GroupService;
 import latchkey.consensus.Position;
@@ -60,6 +61,8 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   /** In memory only. The other regions' members keep theirs while one region is restored. */
   private final Map<Layout.Shard, Long> shardNotesMs = new HashMap<>();
 
+  private final RandomGenerator random;
+  private boolean salting;
   private long foundingReign = -1;
 
   private DirectoryMember(
@@ -69,6 +72,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       BiConsumer<String, List<String>> audit,
       AdminRescue.KeyDrop drop) {
     this.audit = audit;
+    random = around.random();
     this.loop = around.loop();
     layout = around.layout();
     region = around.self().region();
@@ -118,6 +122,12 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
 
   private void progressed() {
     progress.recheck();
+    if (replica.isLeader() && !salting && state.needsSalt()) {
+      salting = true;
+      replica
+          .submit(new DirectoryCommand.AddSalt(random.nextLong()))
+          .whenComplete((_, _) -> salting = false);
+    }
     if (replica.isLeader() && foundingReign != replica.reign()) {
       foundingReign = replica.reign();
       // In a later era an empty directory is one that was lost, and witnesses would copy it.
@@ -164,7 +174,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
               .await(() -> markIndex() >= index, Math.min(patienceMs, MAX_PATIENCE_MS))
               .thenApply(
                   _ -> new Applied(markIndex(), state.mirror().view().chain(), state.nowMs()));
-      case DirectoryRequest.Fetch _ when !state.isFounded() ->
+      case DirectoryRequest.Fetch _ when !state.isFounded() || state.needsSalt() ->
           failedFuture(new Refused(Refusal.NO_MAJORITY));
       case DirectoryRequest.Fetch(Want want) -> completedFuture(new Fetched(publisher.page(want)));
       case DirectoryRequest.NoteShard note -> completedFuture(noteShard(note));

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import latchkey.consensus.Done;
 import latchkey.consensus.StateMachine;
+import latchkey.consensus.floor.FloorOverride;
 import latchkey.feed.Delta;
 import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
@@ -121,6 +122,8 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       case DirectoryCommand.Advance(Growth growth) -> advance(growth);
       case DirectoryCommand.Enlist report -> servers.take(report, nowMs);
       case DirectoryCommand.Prune(long markLifetimeMs) -> prune(markLifetimeMs);
+      case DirectoryCommand.AddSalt(long salt) ->
+          needsSalt() ? publish(new Delta.Salted(salt)) : Done.DONE;
       case DirectoryCommand.Rescue(Account admin) -> rescue(admin);
       // These hold even if they shut out the last admin, whom a rescue then replaces.
       case DirectoryCommand.Deny(LateDenials late) -> lastRestore.take(late, mirror);
@@ -132,10 +135,15 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
    * witness may hold, or the witness would take later marks for ones that it has.
    */
   @Override
-  public void enterEra(long era) {
+  public void enterEra(long chosen) {
+    // The output of one restore may be used again hours later, and must then get higher indexes.
+    long era =
+        Feature.LOGIN_NAMES.isOnAt(level())
+            ? Math.max(FloorOverride.eraBegunAt(chosen, nowMs), Eras.of(view().index()) + 1)
+            : chosen;
     long[] unsure = tail.chains();
     long basis = view().index() - unsure.length;
-    lastRestore.enterEra(era, basis, view(), unsure, nowMs);
+    lastRestore.enterEra(era, basis, view(), unsure, FloorOverride.secondInEra(chosen, nowMs));
     mirror.jumpTo(
         view()
             .renumbered(
@@ -144,6 +152,10 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
                 LastRestore.both(unsure, changes.printsAfter(basis))));
     bulks.clear();
     codes.spendAll(nowMs);
+  }
+
+  boolean needsSalt() {
+    return view().names().needSalt();
   }
 
   boolean isFounded() {

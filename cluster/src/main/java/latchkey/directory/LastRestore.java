@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import latchkey.consensus.floor.FloorOverride;
 import latchkey.feed.Delta;
 import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
@@ -55,7 +54,7 @@ final class LastRestore {
   }
 
   /** An override loses changes as a restore does. A restored view has no index until now. */
-  void enterEra(long era, long basis, View before, long[] tail, long nowMs) {
+  void enterEra(long era, long basis, View before, long[] tail, long second) {
     if (before.index() > 0 && Feature.CAUTIOUS_RESTORES.isOnAt(before.level())) {
       // A witness may have missed an earlier override too.
       Restore own = Restore.ofOverride(era, basis, before, tail);
@@ -66,7 +65,7 @@ final class LastRestore {
               List.of());
     }
     if (Feature.LOGIN_NAMES.isOnAt(before.level())) {
-      long second = FloorOverride.secondInEra(era, nowMs);
+
       state =
           new State(state.restore().map(it -> it.at(era, second)), state.heard(), state.admins());
     }

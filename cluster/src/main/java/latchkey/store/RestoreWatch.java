@@ -92,6 +92,17 @@ final class RestoreWatch {
     }
   }
 
+  /** A follower has only what its witness once committed. Call it on the leader. */
+  void heard(String follower, StoreRequest.Poll poll) {
+    if (poll.markIndex() > Math.max(state.mirror.index(), state.owedIndex())
+        && state.mayLackMarks()) {
+      LOG.warn(
+          "This shard may have been restored from backups: {} has marks that it lacks", follower);
+      var _ =
+          replica.submit(new StoreCommand.Overtaken(poll.markIndex())); // Or else at the next poll.
+    }
+  }
+
   /** Whether a majority of the directory has had its say on this leader's log. */
   boolean hasChecked() {
     return reign == replica.reign() && isAMajority(agreed) && state.outages.doubt().isEmpty();

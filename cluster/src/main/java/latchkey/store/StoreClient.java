@@ -96,6 +96,11 @@ public final class StoreClient {
     return group.call(new StoreRequest.ReadLines(markIndex, lines), LiveLines.class, timeoutMs);
   }
 
+  /** Succeeds if the shard has reached this index, or soon does. */
+  public CompletableFuture<LiveLines> reach(long markIndex) {
+    return liveLines(markIndex, List.of(), READ_TIMEOUT_MS);
+  }
+
   /** Gives denials too. A line gets no summary only if its device's record has just changed. */
   public CompletableFuture<LiveLines> confirmLines(
       long markIndex, List<Line> lines, long timeoutMs) {

@@ -285,4 +285,12 @@ public sealed interface StoreCommand {
       }
     }
   }
+
+  /** A follower of this witness has reached this index. Gives {@link Done}. */
+  @Since(5)
+  record Overtaken(long markIndex) implements StoreCommand {}
+
+  /** Every other shard of the region has reached this index. Gives {@link Done}. */
+  @Since(5)
+  record Fenced(long markIndex) implements StoreCommand {}
 }

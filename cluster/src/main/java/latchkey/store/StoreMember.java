@@ -56,6 +56,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   private final StoreState state;
   private final HandOvers handOvers;
   private final Importer importer;
+  private final RenameFence fence;
   private final Map<Layout.Shard, StoreClient> shards = new HashMap<>();
   private final Replica<StoreCommand> replica;
   private final GroupService<StoreRequest> service;
@@ -81,6 +82,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     progress = new Gate(around.loop());
     handOvers = new HandOvers(around, replica, state, this::clientOf);
     importer = new Importer(around, shard, replica, state, this::sibling);
+    fence = new RenameFence(around, shard, replica, state, this::clientOf);
     ceiling = new Ceiling(around, shard, replica, state);
     mintGate =
         new MintGate(
@@ -142,7 +144,6 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     boolean ownWitness = shard.isWitness() && caller.region().equals(around.self().region());
     return switch (request) {
       case StoreRequest.Decide _,
-          StoreRequest.ReadLines _,
           StoreRequest.ConfirmLines _,
           StoreRequest.Account _,
           StoreRequest.ReadBusyLines _,
@@ -150,6 +151,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
           StoreRequest.FindStranded _,
           StoreRequest.Settle _ ->
           server;
+      case StoreRequest.ReadLines read -> server || read.lines().isEmpty();
       case StoreRequest.KeepRecord _ -> ownWitness && caller.kind() == Identity.Kind.DIRECTORY;
       case StoreRequest.Poll _ -> ownWitness && caller.kind() != Identity.Kind.DIRECTORY;
       case StoreRequest.Fetch _ -> shard.isWitness() && caller.kind() != Identity.Kind.DIRECTORY;
@@ -198,7 +200,10 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
               : completedFuture(new Unsettled(List.of()));
       case StoreRequest.FindStranded(long fromMs, long untilMs) ->
           replica.barrier().thenApply(_ -> state.deposits.decidedIn(fromMs, untilMs));
-      case StoreRequest.Poll poll -> witness().poll(caller, poll);
+      case StoreRequest.Poll poll -> {
+        requireNonNull(restoreWatch).heard(caller.id(), poll);
+        yield witness().poll(caller, poll);
+      }
       case StoreRequest.Fetch(Want want) -> completedFuture(witness().fetch(want));
       case StoreRequest.Report() -> replica.barrier().thenApply(_ -> witness().report(caller));
       case StoreRequest.ListPollers() -> completedFuture(witness().pollers.known());
@@ -355,7 +360,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
         .thenCompose(
             caughtUp ->
                 caughtUp && ceiling.backs(redeem.standing())
-                    ? submitOnceInherited(redeem)
+                    ? fence.before(redeem.line()).thenCompose(_ -> submitOnceInherited(redeem))
                     : replica.submit(redeem.unsure()))
         .thenCompose(
             answer ->

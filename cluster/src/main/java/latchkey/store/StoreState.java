@@ -44,6 +44,12 @@ final class StoreState implements StateMachine<StoreCommand> {
   private long confirmedAtMs;
   private boolean overridden;
 
+  /** Every other shard of the region has reached this index. */
+  private long fencedAt;
+
+  /** A follower of this witness had this index before the witness did. */
+  private long owedIndex;
+
   /** For the only shard of a region, whose devices {@code inRegion} names. */
   StoreState(Predicate<Place> inRegion) {
     this(inRegion, new Layout.Shard(0, 0), 1);
@@ -156,6 +162,10 @@ final class StoreState implements StateMachine<StoreCommand> {
           done(() -> confirmedAtMs = Math.max(confirmedAtMs, sentAtMs));
       case StoreCommand.Diverged() -> done(() -> confirmedAtMs = Divergence.CONFIRMED_AT_MS);
       case StoreCommand.EndDoubt end -> done(() -> endDoubt(end));
+      case StoreCommand.Overtaken(long markIndex) ->
+          done(() -> owedIndex = Math.max(owedIndex, markIndex));
+      case StoreCommand.Fenced(long markIndex) ->
+          done(() -> fencedAt = Math.max(fencedAt, markIndex));
       case StoreCommand.Lost(long entryMs) ->
           done(() -> outages.around(entryMs).ifPresent(this::allowFor));
     };
@@ -184,6 +194,9 @@ final class StoreState implements StateMachine<StoreCommand> {
   }
 
   private Redemption redeem(StoreCommand.Redeem redeem) {
+    if (needsAFence(redeem.line()) && tokens.decided(redeem) == null) {
+      throw Home.outdated();
+    }
     Refusal locked = home.enforcedLocks().against(redeem.line());
     Redemption it = tokens.redeem(locked == null ? redeem : redeem.forbidden(locked), nowMs);
     boolean opened = it.refusal().isEmpty() && !it.resend();
@@ -220,6 +233,25 @@ final class StoreState implements StateMachine<StoreCommand> {
     } else if (Feature.RESTORE_DETECTION.isOnAt(level())) {
       outages.noteEarlyRestart();
     }
+  }
+
+  /**
+   * Whether it went on from disks that may be old, and serves by a confirmation from before that.
+   */
+  boolean mayLackMarks() {
+    return Feature.LOGIN_NAMES.isOnAt(level())
+        && 0 < confirmedAtMs
+        && confirmedAtMs < outages.restartedAtMs();
+  }
+
+  long owedIndex() {
+    return owedIndex;
+  }
+
+  /** See {@link RenameFence}. */
+  boolean needsAFence(Line line) {
+    return transfers.hasASiblingThatMayLag()
+        && mirror.view().names().neededByOtherShards(line) > fencedAt;
   }
 
   private void endDoubt(StoreCommand.EndDoubt end) {
@@ -275,7 +307,8 @@ final class StoreState implements StateMachine<StoreCommand> {
         outages.freeze(),
         deposits.freeze(),
         localLocks.freeze(),
-        transfers.freeze().onlyWith(Feature.GROWTH));
+        transfers.freeze().onlyWith(Feature.GROWTH),
+        FrozenPart.ofLongs(fencedAt, owedIndex).onlyWith(Feature.LOGIN_NAMES));
   }
 
   @Override
@@ -291,6 +324,8 @@ final class StoreState implements StateMachine<StoreCommand> {
     if (Feature.GROWTH.isOnAt(version - 1)) {
       transfers.restore(in);
     }
+    fencedAt = Feature.LOGIN_NAMES.isOnAt(version - 1) ? in.readLong() : 0;
+    owedIndex = Feature.LOGIN_NAMES.isOnAt(version - 1) ? in.readLong() : 0;
     migrateIfDue();
   }
 

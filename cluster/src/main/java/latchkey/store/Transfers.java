@@ -128,6 +128,12 @@ final class Transfers {
         && stepIn(own, device) >= next(own);
   }
 
+  /** The other shards take their marks from the witness, so that one lags behind none. */
+  boolean hasASiblingThatMayLag() {
+    Growth latest = growths().all().isEmpty() ? null : growths().latestIn(shard.region());
+    return (latest == null ? founded : latest.to()) > (shard.isWitness() ? 1 : 2);
+  }
+
   /** Whether a step to this shard has begun, and not arrived. */
   boolean isDue() {
     Growth own = own();

@@ -163,9 +163,20 @@ final class Witness {
         caller.kind() == Identity.Kind.SERVER
             && poll.locksHeard() == 0
             && !state.localLocks().all().isEmpty();
-    return untold
+    return untold || awaitsItsFollowers()
         ? Long.MIN_VALUE / 2
         : Math.min(rounds.leaseEndMs(), replica.ledAtMs() + LocalLock.LIST_HOLDS_MS);
+  }
+
+  /** If its disks are backups, then in a cut only those who follow it can show what they lack. */
+  private boolean awaitsItsFollowers() {
+    return state.mayLackMarks()
+        && !rounds.isLeaseConfirmed()
+        && (state.mirror.index() < state.owedIndex()
+            || Math.max(
+                    loop.monotonicMs() - ledSinceMs,
+                    replica.nowMs() - state.outages.restartedAtMs())
+                < RegionReport.Server.SILENT_MS);
   }
 
   private boolean lacksLocks(Identity caller, StoreRequest.Poll poll) {

@@ -57,4 +57,8 @@ public sealed interface Delta {
    */
   @Since(5)
   record Upgraded(int level, List<Subject> retired, boolean era) implements Delta {}
+
+  /** See {@link latchkey.model.Salt}. */
+  @Since(5)
+  record Salted(long salt) implements Delta {}
 }

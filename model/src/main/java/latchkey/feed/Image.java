@@ -23,6 +23,7 @@ import latchkey.model.PackedEstate;
 import latchkey.model.Prefix;
 import latchkey.model.Retirement;
 import latchkey.model.Retirements;
+import latchkey.model.Salt;
 import latchkey.model.Tenure;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
@@ -75,7 +76,7 @@ public final class Image {
     record Counts(List<PackedEstate.Count> counts) implements Content {}
 
     @Since(5)
-    record RetiredEra(long begunAt, Retirement era) implements Content {}
+    record RetiredEra(long begunAt, Retirement era, Salt salt) implements Content {}
 
     @Since(5)
     record RetiredPrincipals(List<Retirement> retirements) implements Content {}
@@ -134,7 +135,7 @@ public final class Image {
     cut(view.lost().addresses(), _ -> 1, RECORDS_PER_PART, Content.LostAddresses::new);
     if (Feature.LOGIN_NAMES.isOnAt(level)) {
       Retirements retired = view.retirements();
-      parts.add(() -> new Content.RetiredEra(retired.begunAt(), retired.era()));
+      parts.add(() -> new Content.RetiredEra(retired.begunAt(), retired.era(), retired.salt()));
       addAll(retired.principals().buckets(), Content.RetiredPrincipals::new);
       addAll(retired.devices().buckets(), Content.RetiredDevices::new);
       addAll(retired.tenures().byPrefix().buckets(), Content.Tenures::new);
@@ -190,7 +191,7 @@ public final class Image {
     private Content.Kept kept = new Content.Kept(new long[0], new long[0]);
     private final List<Prefix> lostAddresses = new ArrayList<>();
     private Content.Horizon head = new Content.Horizon(0, Chain.UNKNOWN, List.of());
-    private Content.RetiredEra era = new Content.RetiredEra(0, Retirement.NONE);
+    private Content.RetiredEra era = new Content.RetiredEra(0, Retirement.NONE, Salt.NONE);
     private final List<Retirement> retiredPrincipals = new ArrayList<>();
     private final List<Retirement> retiredDevices = new ArrayList<>();
     private final List<Tenure> tenures = new ArrayList<>();
@@ -245,7 +246,8 @@ public final class Image {
           head.chain(),
           new Growths(head.growths()),
           LostHistory.NONE.with(lostAddresses, kept.indexes()).withPassed(kept.passed()),
-          Retirements.of(era.begunAt(), era.era(), retiredPrincipals, retiredDevices, tenures));
+          Retirements.of(era.begunAt(), era.era(), retiredPrincipals, retiredDevices, tenures)
+              .salted(era.salt()));
     }
   }
 

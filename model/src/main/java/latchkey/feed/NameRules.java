@@ -34,7 +34,8 @@ public final class NameRules {
 
   /** The name under which only the tokens of this one's sign-in work on its device. */
   public LoginName signInName(Minted token) {
-    return LoginName.ofSignIn(token.signIn(), token.device(), signInNameIndex(token));
+    return LoginName.ofSignIn(
+        token.signIn(), token.device(), retirements.salt().on(signInNameIndex(token)));
   }
 
   /**
@@ -42,7 +43,7 @@ public final class NameRules {
    */
   public LoginName standingName(String principal, String device) {
     return isPlainRetired(principal, device)
-        ? LoginName.standing(principal, retaggedAt(principal, device))
+        ? tagged(principal, retaggedAt(principal, device))
         : new LoginName(principal, 0);
   }
 
@@ -64,7 +65,16 @@ public final class NameRules {
       return !isPlainRetired(name.principal(), device);
     }
     long index = retaggedAt(name.principal(), device);
-    return index != 0 && name.equals(LoginName.standing(name.principal(), index));
+    // An upgrade may reach a mirror just ahead of its salt.
+    boolean mayRepeat = Eras.of(retirements.begunAt()) > 0 && retirements.salt().drawnAt() == 0;
+    return index != 0 && !mayRepeat && name.equals(tagged(name.principal(), index));
+  }
+
+  /** Whether a lost history may have used this view's indexes, and so its tags. */
+  public boolean needSalt() {
+    return Eras.of(view.index()) > 0
+        && retirements.salt().drawnAt()
+            < Math.max(retirements.begunAt(), retirements.era().retiredAt());
   }
 
   /** Whether the principal, the device or the era waits for a close. */
@@ -109,6 +119,22 @@ public final class NameRules {
         : byMarks;
   }
 
+  /**
+   * What the region's other shards must have reached before a login is taken on this line, or 0.
+   * One that lacks both a revocation and the box's new record could still let a revoked shell onto
+   * the port, and no later mark would end the good login that it then ran under.
+   */
+  public long neededByOtherShards(Line line) {
+    boolean atRisk =
+        line.kind() == LineKind.OWN_PORT
+            && line.number() == 0
+            && isPlainRetired(line.user(), line.device());
+    Tenure tenure = atRisk ? tenureOf(line) : null;
+    return tenure == null || !isRecent(tenure.leftAt())
+        ? 0
+        : Math.min(tenure.leftAt(), plainRetiredAt(line.user(), line.device()));
+  }
+
   /** The index at which the line's record took the address of its box, or 0. */
   public long movedAt(Line line) {
     Tenure tenure = tenureOf(line);
@@ -123,7 +149,7 @@ public final class NameRules {
     Retirement device = retirements.ofDevice(token.device());
     boolean onlyEdited =
         device.endedAt() > token.mintIndex()
-            && device.retiredAt() <= token.mintIndex()
+            && device.sweptAt() <= token.mintIndex()
             && marks.lockOn(Subject.device(token.device())) == 0
             && marks.revocationOf(token.signIn()) == null
             && !marks.namesToken(token.subject().id());
@@ -197,6 +223,10 @@ public final class NameRules {
         : isStanding(name, token.device());
   }
 
+  private LoginName tagged(String principal, long index) {
+    return LoginName.standing(principal, retirements.salt().on(index));
+  }
+
   private long signInNameIndex(Minted token) {
     return Math.max(signInNameRetiredAt(token), retirements.ofDevice(token.device()).endedAt());
   }
@@ -204,7 +234,7 @@ public final class NameRules {
   private long signInNameRetiredAt(Minted token) {
     return newest(
         marks.newestOnTokensBeside(token),
-        retirements.ofDevice(token.device()).retiredAt(),
+        retirements.ofDevice(token.device()).sweptAt(),
         retirements.era().retiredAt());
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import latchkey.model.Mark;
 import latchkey.model.Retirements;
+import latchkey.model.Salt;
 import latchkey.model.Subject;
 import latchkey.wire.Feature;
 
@@ -29,6 +30,7 @@ final class Retiring {
       // Only a new cluster gains names in this way.
       case Delta.Raised(int level) ->
           old.begunAt() == 0 && Feature.LOGIN_NAMES.isOnAt(level) ? begun(before, false) : old;
+      case Delta.Salted(long salt) -> old.salted(new Salt(salt, index));
       case Delta.Lost lost -> old.losing(lost.addresses(), index, after.estate());
       case Delta.Staged _, Delta.Discarded _, Delta.HorizonMoved _, Delta.Grown _ -> old;
     };

@@ -163,7 +163,8 @@ public record View(
       }
       case Delta.Staged(long bulk, List<Edit> edits) -> step(estate, List.of(), with(bulk, edits));
       case Delta.SwitchedOn(long bulk) -> edited(drafts.finish(this, bulk), without(bulk));
-      case Delta.Grown _, Delta.Lost _, Delta.Closed _ -> step(estate, List.of(), staged);
+      case Delta.Grown _, Delta.Lost _, Delta.Closed _, Delta.Salted _ ->
+          step(estate, List.of(), staged);
       case Delta.Discarded(long bulk) -> step(estate, List.of(), without(bulk));
       case Delta.HorizonMoved(long horizon) ->
           new Step(

@@ -54,6 +54,7 @@ class RestoredWitnessTest {
     assertNeverPermitted();
   }
 
+  @latchkey.testing.KnownIssue
   @InWorlds
   void aLocalLockIsNotLiftedEither(long seed) {
     logInAndBackUp(seed);

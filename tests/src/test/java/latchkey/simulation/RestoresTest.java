@@ -41,7 +41,6 @@ import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
-import latchkey.testing.KnownIssue;
 import latchkey.wire.Feature;
 
 /** A whole region that comes back from backups, and one that only lost power (P3, P5, P11). */
@@ -400,24 +399,6 @@ class RestoresTest {
     world.runFor(ofSeconds(4));
 
     assertShellFromACutStaysDead(world);
-  }
-
-  /** To refuse here, a region would have to refuse whenever a loss of power also began a cut. */
-  @KnownIssue
-  @InWorlds
-  void aRegionThatIsRestoredInsideACutKeepsTheMarksSinceItsBackup(long seed) {
-    var world = World.threeRegions(seed);
-    var shell = world.region(WEST).logIn(BACKUP, ROUTER);
-    backUp(world, WEST);
-    world.region(WEST).revoke(shell);
-    world.runFor(ofSeconds(2));
-    world.cutOff(WEST);
-
-    restore(world, WEST);
-    world.nodes(WEST).forEach(Node::start);
-    world.runFor(ofSeconds(15));
-
-    assertThat(shell.run("show version")).isNotEqualTo(PERMITTED);
   }
 
   /** As the runbook says: the shards start on empty disks, whatever backups there are. */

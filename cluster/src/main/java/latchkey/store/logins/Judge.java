@@ -178,7 +178,7 @@ public record Judge(View view, long nowMs, long doubts, boolean lostTheUpgrade) 
   public boolean hitsItsBox(Line line, long index) {
     Line present = view.estate().underItsPresentRecord(line);
     return (!present.equals(line)
-            && view.retirements().ofDevice(present.device()).retiredAt() > index)
+            && view.retirements().ofDevice(present.device()).sweptAt() > index)
         || (line.kind() == LineKind.UNASKED
             && view.estate().devices().get(present.device()) == null);
   }

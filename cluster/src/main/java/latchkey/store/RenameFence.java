@@ -1,0 +1,35 @@
+package latchkey.store;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import latchkey.consensus.Done;
+import latchkey.consensus.Replica;
+import latchkey.consensus.Surroundings;
+import latchkey.model.Layout;
+import latchkey.model.Line;
+
+/**
+ * Holds a login back until no other shard of the region can still let a revoked shell onto its
+ * port, under the box's former record. One round of questions covers every edit so far.
+ */
+record RenameFence(
+    Surroundings around,
+    Layout.Shard shard,
+    Replica<StoreCommand> replica,
+    StoreState state,
+    Function<Layout.Shard, StoreClient> shards) {
+  CompletableFuture<?> before(Line line) {
+    if (!state.needsAFence(line)) {
+      return completedFuture(Done.DONE);
+    }
+    long index = state.mirror.index();
+    return CompletableFuture.allOf(
+            around.layout().shards().stream()
+                .filter(it -> it.region() == shard.region() && !it.isWitness() && !it.equals(shard))
+                .map(it -> shards.apply(it).reach(index))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ -> replica.submit(new StoreCommand.Fenced(index)));
+  }
+}
