@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import latchkey.model.Grammar;
 import latchkey.model.Names;
 import latchkey.server.audit.CommandWords.Command;
@@ -52,6 +53,10 @@ final class CommandSecrets {
                       .filter(clue -> clue.charAt(0) == Character.toLowerCase(c))
                       .toArray(String[]::new))
           .toArray(String[][]::new);
+
+  /** For each ASCII character, the {@link #bitOf} each character that follows it in such a clue. */
+  private static final long[] SECONDS_BY_START =
+      Stream.of(CLUES_BY_START).mapToLong(CommandSecrets::secondsOf).toArray();
 
   /** A password in a URL. Its {@code @} shows where it ends, whatever signs it holds. */
   private static final Pattern IN_A_URL = Pattern.compile("://[^\\s:/]*+:([^\\s]{1,256})@");
@@ -173,13 +178,28 @@ final class CommandSecrets {
   /** Every record passes through here, so it copies nothing. */
   private static boolean hasAClue(String text) {
     for (int at = 0; at < text.length(); at++) {
-      for (String clue : CLUES_BY_START[text.charAt(at) & 127]) {
+      int start = text.charAt(at) & 127;
+      if (at + 1 < text.length() && (SECONDS_BY_START[start] & bitOf(text.charAt(at + 1))) == 0) {
+        continue;
+      }
+      for (String clue : CLUES_BY_START[start]) {
         if (startsWith(text, at, clue)) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  private static long secondsOf(String[] clues) {
+    return Stream.of(clues)
+        .mapToLong(clue -> clue.length() == 1 ? -1 : bitOf(clue.charAt(1)))
+        .reduce(0, (some, more) -> some | more);
+  }
+
+  /** The same for a letter in either case. */
+  private static long bitOf(char letter) {
+    return 1L << ((letter & 31) | ((letter & 64) >> 1));
   }
 
   /** Letters that differ in case differ in one bit. Other such pairs only cost a closer look. */

@@ -15,34 +15,25 @@ import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonWriteFeature;
 
 /**
- * Writes a record as a JSON object that lacks only its number. It is masked, and in ASCII.
- * Everything else is escaped, so no user's text can start a line or steer a terminal. Any thread
- * may call it.
+ * Writes a record as a JSON object that lacks only its number and its end. It is masked, and in
+ * ASCII. Everything else is escaped, so no user's text can start a line or steer a terminal. Any
+ * thread may call it.
  */
 final class Drafts {
   static final int FORMAT_VERSION = 1;
+
+  private static final String START = "{\"v\":" + FORMAT_VERSION + ",\"time\":\"";
 
   /** A longer record is left to the log's loop, so that it holds up no command. */
   private static final int SHORT_CHARACTERS = 1024;
 
   private static final int OVERHEAD_BYTES = 256;
   private static final JsonFactory JSON =
-      JsonFactory.builder()
-          .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
-          .rootValueSeparator("")
-          .build();
+      JsonFactory.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
   private static final DateTimeFormatter MILLISECONDS =
       new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
-  /** One thread's tools. */
-  private static final class Pen {
-    final ByteArrayOutputStream out = new ByteArrayOutputStream();
-    final JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), out);
-  }
-
   private record Time(long wallMs, String text) {}
-
-  private static final ThreadLocal<Pen> PENS = ThreadLocal.withInitial(Pen::new);
 
   private final String server;
   private final Platforms platforms;
@@ -63,14 +54,15 @@ final class Drafts {
     for (int i = 1; i < fields.length; i += 2) {
       characters += fields[i].length();
     }
-    Supplier<byte[]> json;
+    int size = Math.toIntExact(OVERHEAD_BYTES + characters);
+    Supplier<String> json;
     if (characters <= SHORT_CHARACTERS) {
-      byte[] written = write(wallMs, event, fields);
+      String written = write(wallMs, event, fields, size);
       json = () -> written;
     } else {
-      json = () -> write(wallMs, event, fields);
+      json = () -> write(wallMs, event, fields, size);
     }
-    return new Entry(wallMs, event, json, OVERHEAD_BYTES + characters, vital);
+    return new Entry(wallMs, event, json, size, vital);
   }
 
   String[] masked(String[] fields) {
@@ -92,33 +84,41 @@ final class Drafts {
     return time.text();
   }
 
-  private byte[] write(long wallMs, String event, String[] fields) {
-    Pen pen = PENS.get();
-    try {
-      write(wallMs, event, fields, pen.json);
-    } catch (RuntimeException e) {
-      PENS.remove(); // It is in the middle of an object.
-      throw e;
-    }
-    // Jackson takes DEL for printable.
-    byte[] bytes = pen.out.toString(US_ASCII).replace("\177", "\\u007F").getBytes(US_ASCII);
-    pen.out.reset();
-    return bytes;
-  }
-
-  private void write(long wallMs, String event, String[] fields, JsonGenerator json) {
-    json.writeStartObject()
-        .writeNumberProperty("v", FORMAT_VERSION)
-        .writeStringProperty("time", time(wallMs))
-        .writeStringProperty("server", server)
-        .writeStringProperty("event", event);
+  private String write(long wallMs, String event, String[] fields, int size) {
+    var json = new StringBuilder(size).append(START).append(time(wallMs)).append('"');
+    property("server", server, json);
+    property("event", event, json);
     String[] masked = masked(fields);
     for (int i = 1; i < masked.length; i += 2) {
       if (!masked[i].isEmpty()) {
-        json.writeStringProperty(masked[i - 1], masked[i]);
+        property(masked[i - 1], masked[i], json);
       }
     }
-    json.writeEndObject().flush();
+    return json.toString();
+  }
+
+  private static void property(String name, String value, StringBuilder json) {
+    json.append(",\"").append(escaped(name)).append("\":\"").append(escaped(value)).append('"');
+  }
+
+  /** Nearly every text needs no escape, and is then copied whole. */
+  private static String escaped(String text) {
+    for (int at = 0; at < text.length(); at++) {
+      char letter = text.charAt(at);
+      if (letter < ' ' || letter > '~' || letter == '"' || letter == '\\') {
+        return withEscapes(text);
+      }
+    }
+    return text;
+  }
+
+  private static String withEscapes(String text) {
+    var out = new ByteArrayOutputStream();
+    try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), out)) {
+      json.writeString(text);
+    }
+    // Jackson takes DEL for printable.
+    return out.toString(US_ASCII).substring(1, out.size() - 1).replace("\177", "\\u007F");
   }
 
   private static String deviceIn(String[] fields) {

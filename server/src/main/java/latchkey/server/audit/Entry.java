@@ -8,4 +8,4 @@ import java.util.function.Supplier;
  * @param json what {@link Drafts} makes of it
  * @param bytes roughly the memory that it holds
  */
-record Entry(long wallMs, String event, Supplier<byte[]> json, long bytes, boolean vital) {}
+record Entry(long wallMs, String event, Supplier<String> json, long bytes, boolean vital) {}
