@@ -28,16 +28,32 @@ final class PageKeys {
       this.length = length;
       this.hashes = hashes;
     }
+
+    boolean hasAll(List<Key> keys) {
+      for (Key key : keys) {
+        if (Arrays.binarySearch(hashes, (char) KeyIndex.hash(key)) < 0) {
+          return false;
+        }
+      }
+      return true;
+    }
   }
 
   private SoftReference<Map<Long, Seen>> byOffset = new SoftReference<>(new HashMap<>());
 
   /** False only if the page is known to lack one of them. */
   boolean mayHave(Page page, List<Key> keys) {
-    Seen seen = seen(page);
-    return seen == null
-        || keys.stream()
-            .allMatch(it -> Arrays.binarySearch(seen.hashes, (char) KeyIndex.hash(it)) >= 0);
+    return anyMayHave(List.of(page), keys);
+  }
+
+  synchronized boolean anyMayHave(List<Page> pages, List<Key> keys) {
+    for (Page page : pages) {
+      Seen seen = seen(page);
+      if (seen == null || seen.hasAll(keys)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean knows(Page page) {

@@ -28,7 +28,7 @@ import latchkey.audit.Stored;
  * it has found everything that is older than the next page, and can stop there.
  */
 final class Scan implements Closeable {
-  private static final int PAGES_AT_ONCE = 32;
+  private static final int PAGES_AT_ONCE = 16;
 
   private record Source(Volume volume, long oldestMs) {}
 
@@ -123,7 +123,9 @@ final class Scan implements Closeable {
 
   private void readSome() throws IOException {
     var taken = new ArrayList<Unread>();
-    while (!unread.isEmpty() && taken.size() < PAGES_AT_ONCE) {
+    while (!unread.isEmpty()
+        && taken.size() < PAGES_AT_ONCE
+        && results.wants(Place.before(nextPageMs()))) {
       taken.add(unread.remove());
     }
     var reads =
@@ -157,7 +159,7 @@ final class Scan implements Closeable {
   /** Few of a page's lines are wanted, so only those with the clue are parsed. */
   private List<Stored> matches(byte[] page) {
     var found = new ArrayList<Stored>();
-    String folded = lowerCase(page);
+    String folded = search.keys().isEmpty() ? new String(page, ISO_8859_1) : lowerCase(page);
     int end = 0;
     for (int at; (at = folded.indexOf(clue, end)) >= 0 && (end = folded.indexOf('\n', at)) >= 0; ) {
       int start = folded.lastIndexOf('\n', at) + 1;

@@ -302,7 +302,11 @@ final class Volume {
 
   /** False only if it is known to lack one of these. It touches no file. */
   boolean mayHave(List<Key> wanted) {
-    return keys.mayHave(WHOLE, wanted);
+    return indexed ? keys.mayHave(WHOLE, wanted) : aPageMayHave(wanted);
+  }
+
+  private synchronized boolean aPageMayHave(List<Key> wanted) {
+    return pages.isEmpty() || keys.anyMayHave(pages, wanted);
   }
 
   /** Takes the file that a search for keys has opened. */
