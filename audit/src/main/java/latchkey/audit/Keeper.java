@@ -35,7 +35,7 @@ final class Keeper {
   Keeper(Channel channel, Holder own, Members members) {
     this.channel = channel;
     loop = channel.loop();
-    outflow = new Outflow(loop, own, it -> new RemoteHolder(channel.link(), it.holder.id()));
+    outflow = new Outflow(channel, own, it -> new RemoteHolder(channel.link(), it.holder.id()));
     this.own = own;
     this.members = members;
   }

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import latchkey.audit.Members.Member;
 import latchkey.runtime.Loop;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ final class Outflow {
 
   private static final long NO_PAGE = Long.MAX_VALUE;
 
+  private final Channel channel;
   private final Loop loop;
   private final Holder own;
   private final Function<Member, RemoteHolder> reach;
@@ -40,8 +42,9 @@ final class Outflow {
   private long pageStartedMs = NO_PAGE;
   private Loop.Timer watch = () -> {};
 
-  Outflow(Loop loop, Holder own, Function<Member, RemoteHolder> reach) {
-    this.loop = loop;
+  Outflow(Channel channel, Holder own, Function<Member, RemoteHolder> reach) {
+    this.channel = channel;
+    loop = channel.loop();
     this.own = own;
     this.reach = reach;
   }
@@ -59,6 +62,9 @@ final class Outflow {
     }
     if (packer == null) {
       packer = own.pack(Piece.nameFrom(batch.ranges().list().getFirst()));
+      if (channel.has(Feature.AUDIT_JOURNAL)) {
+        packer.allowHaste();
+      }
       startedMs = lastBatchMs;
       followers.addAll(members);
     }

@@ -11,6 +11,9 @@ public interface Packer {
   /** False once the segment is full. */
   boolean takes(Batch batch);
 
+  /** Lets it save CPU while records are many: it may compress less, and be full early. */
+  default void allowHaste() {}
+
   Piece add(Batch batch);
 
   /** Ends the open page, so that any program can read all that has been added. */

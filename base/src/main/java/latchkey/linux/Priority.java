@@ -1,9 +1,13 @@
 package latchkey.linux;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.File;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadFactory;
@@ -28,14 +32,51 @@ public final class Priority {
   private static final double WEIGHT_PER_STEP = 1.25;
   private static final Path SESSION = Path.of("/proc/self/autogroup");
 
+  private static final long BRIEF_SLICE_NS = 300_000;
+
+  // The size of struct sched_attr, and the places of its fields.
+  private static final int ATTR_BYTES = 48;
+  private static final int ATTR_FLAGS = 8;
+  private static final int ATTR_NICE = 16;
+  private static final int ATTR_RUNTIME = 24;
+  private static final long SCHED_FLAG_KEEP_POLICY = 8;
+
   private Priority() {}
+
+  /**
+   * Tells Linux that this thread runs only briefly. From 6.12 on, it then gets a busy CPU sooner
+   * when it wakes, though no larger share of it. This needs no privilege.
+   */
+  public static void runBriefly() {
+    var linux = new Linux();
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attr = arena.allocate(ATTR_BYTES, Long.BYTES);
+      attr.set(JAVA_INT, 0, ATTR_BYTES);
+      attr.set(JAVA_LONG, ATTR_FLAGS, SCHED_FLAG_KEEP_POLICY);
+      attr.set(JAVA_LONG, ATTR_RUNTIME, BRIEF_SLICE_NS);
+      int own = linux.call(Call.GETPRIORITY, PRIO_PROCESS, 0, 0);
+      if (own > 0) {
+        attr.set(JAVA_INT, ATTR_NICE, NICE_BASE - own);
+        linux.call(Call.SCHED_SETATTR, 0, attr.address(), 0);
+      }
+    }
+  }
+
+  /** The same factory, whose threads {@link #runBriefly}. */
+  public static ThreadFactory brief(ThreadFactory threads) {
+    return beginningWith(Priority::runBriefly, threads);
+  }
 
   /** The same factory, whose threads yield the CPU to the process's others. */
   public static ThreadFactory lowered(ThreadFactory threads) {
+    return beginningWith(Priority::lower, threads);
+  }
+
+  private static ThreadFactory beginningWith(Runnable first, ThreadFactory threads) {
     return work ->
         threads.newThread(
             () -> {
-              lower();
+              first.run();
               work.run();
             });
   }

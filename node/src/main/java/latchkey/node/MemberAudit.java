@@ -23,6 +23,7 @@ import latchkey.audit.disk.Space;
 import latchkey.audit.disk.WritersFiles;
 import latchkey.link.LinkListener;
 import latchkey.link.NettyLoop;
+import latchkey.linux.Priority;
 import latchkey.runtime.Loop;
 import latchkey.server.audit.AuditWriter;
 import latchkey.server.audit.Platforms;
@@ -136,9 +137,9 @@ final class MemberAudit {
     copies.start();
     String region = node.config.identity().region();
     long firstBaseId = new SecureRandom().nextLong(1, Long.MAX_VALUE / 2);
-    listener.serveAudit(
-        node.own(new NettyLoop("audit-copies")),
-        new HolderService(region, shelf, copies, leads, firstBaseId));
+    NettyLoop taking = node.own(new NettyLoop("audit-copies"));
+    taking.execute(Priority::runBriefly);
+    listener.serveAudit(taking, new HolderService(region, shelf, copies, leads, firstBaseId));
   }
 
   private synchronized Own own() {

@@ -34,6 +34,7 @@ import latchkey.consensus.GroupTime;
 import latchkey.export.Exporters;
 import latchkey.feed.View;
 import latchkey.linux.DurableFile;
+import latchkey.linux.Priority;
 import latchkey.server.audit.AuditWriter;
 import latchkey.server.audit.Platforms;
 import latchkey.server.audit.Remasking;
@@ -55,6 +56,7 @@ final class ServerAudit implements Trail, Retention {
   final ClusterSearch inquiry;
 
   private final Channel lane;
+  private final Channel keeping;
   private final Shelf shelf;
   private final Copies copies;
   private final RecordClock clock;
@@ -64,6 +66,7 @@ final class ServerAudit implements Trail, Retention {
   private final Exporters exporters;
   private volatile BooleanSupplier levelIsCurrent = () -> false;
   private volatile LongSupplier groupTimeMs = () -> 0;
+  private volatile boolean isOneOfACrowd;
   private volatile Extent lastKept = Extent.EMPTY;
   private volatile Supplier<View> view = () -> View.EMPTY;
 
@@ -88,7 +91,7 @@ final class ServerAudit implements Trail, Retention {
             member -> GroupTime.guessAt(member, node.around));
     recordsExpire = node.config.settings().auditRetention().isPresent();
     lastTime = new LastTime(dir, () -> groupTimeMs.getAsLong(), lane.loop()::monotonicMs);
-    Channel keeping = AuditLane.open(node, "audit-copies");
+    keeping = AuditLane.open(node, "audit-copies");
     copies = AuditLane.copies(node, () -> groupTimeMs.getAsLong(), keeping, lane, shelf, false);
     node.own(() -> copies.leave().completeOnTimeout(null, LEAVE_PATIENCE_MS, MILLISECONDS).join());
     var collector = options.syslog().map(node::resolve).orElse(null);
@@ -122,6 +125,11 @@ final class ServerAudit implements Trail, Retention {
     this.view = view;
     this.groupTimeMs = groupTimeMs;
     levelIsCurrent = serves;
+    // Hundreds of such threads would only interrupt each other, and their members.
+    if (!isOneOfACrowd) {
+      keeping.loop().execute(Priority::runBriefly);
+      shelf.writeBriefly();
+    }
     clock.start();
     copies.start();
     exporters.start();
@@ -130,6 +138,7 @@ final class ServerAudit implements Trail, Retention {
 
   /** See {@link Copies#spreadOverMembers}. */
   void spreadOverMembers() {
+    isOneOfACrowd = true;
     copies.spreadOverMembers();
   }
 

@@ -63,7 +63,8 @@ public final class Shelf implements Holder, Closeable {
   private final Parcels parcels;
   private final Compression compression;
   private final long maxFileBytes;
-  private final ExecutorService segmentWriters = Executors.newCachedThreadPool(threads("segment"));
+  private final ExecutorService segmentWriters =
+      Executors.newCachedThreadPool(Priority.brief(threads("segment")));
   private final ExecutorService indexer =
       new ThreadPoolExecutor(
           1, 1, 0, SECONDS, new LinkedBlockingQueue<>(WAITING_INDEXES), threads("index"));
@@ -75,6 +76,9 @@ public final class Shelf implements Holder, Closeable {
   private final ScheduledThreadPoolExecutor tidier =
       new ScheduledThreadPoolExecutor(1, Priority.lowered(threads("tidy")));
   private volatile @Nullable Tidying tidying;
+
+  /** Whether a full segment has closed the live file since the last batch. */
+  private volatile boolean fileIsFresh;
 
   /** Touches no file yet. The folder must be this shelf's alone. */
   public Shelf(Path folder, long maxFileBytes, Space.Gauge gauge) {
@@ -94,6 +98,11 @@ public final class Shelf implements Holder, Closeable {
   /** Opens the live file now, for a caller that must know that the folder can be used. */
   public void open() throws IOException {
     file.open();
+  }
+
+  /** See {@link Priority#runBriefly}. */
+  public void writeBriefly() {
+    writer.execute(Priority::runBriefly);
   }
 
   /** Reads what the folder holds, in the background, and from then on keeps it tidy. */
@@ -116,20 +125,27 @@ public final class Shelf implements Holder, Closeable {
 
   @Override
   public CompletableFuture<Void> keep(Batch batch, boolean vital) {
+    fileIsFresh = false;
     return appender.add(batch, vital);
   }
 
   @Override
   public Packer pack(String segment) {
     Zstandard.load();
-    return new StreamPacker(
-        segment,
-        maxFileBytes,
-        indexer,
-        packed -> {
-          compression.offer(packed);
-          appender.closeFile();
-        });
+    var packer =
+        new StreamPacker(
+            segment,
+            maxFileBytes,
+            indexer,
+            packed -> {
+              compression.offer(packed);
+              appender.closeFile();
+              fileIsFresh = true;
+            });
+    if (!fileIsFresh) {
+      packer.beginsInMidFile();
+    }
+    return packer;
   }
 
   @Override

@@ -30,11 +30,21 @@ final class StreamPacker implements Packer {
   /** journal/audit-segments.md has what other levels give. */
   private static final int LEVEL = 9;
 
+  /**
+   * An eighth of the time. Large batches come out about as small as others do at the full level.
+   */
+  private static final int HASTY_LEVEL = 1;
+
+  /** It is used after a page whose batches had this size on average, which is 30 records. */
+  private static final int LARGE_BATCH_BYTES = 10_000;
+
   private static final int WINDOW_LOG = 18;
   private static final int TABLE_LOG = 14;
 
   /** The whole segment stays in memory until it is the live file's archive. */
   private static final long MAX_BYTES = 16 << 20;
+
+  private static final long SHORT_BYTES = 8 << 20;
 
   /** A whole segment, which had so many bytes before compression. */
   record Packed(Extent extent, long plainBytes, CompletableFuture<List<byte[]>> parts) {}
@@ -60,6 +70,8 @@ final class StreamPacker implements Packer {
   private long pageAt;
   private long plainInPage;
   private long plainBytes;
+  private boolean mayHasten;
+  private boolean beganWithFile = true;
 
   /**
    * @param indexer may refuse, if it is behind
@@ -74,7 +86,29 @@ final class StreamPacker implements Packer {
 
   @Override
   public boolean takes(Batch batch) {
+    if (mayHasten && !beganWithFile && plainBytes >= SHORT_BYTES && willFill(batch)) {
+      return false;
+    }
     return plainBytes + batch.lines().length() <= maxPlainBytes && pageAt < MAX_BYTES;
+  }
+
+  /**
+   * Says that the live file has earlier records, and so must be compressed a second time. A busy
+   * segment then ends soon, and closes that file while it is small.
+   */
+  void beginsInMidFile() {
+    beganWithFile = false;
+  }
+
+  private boolean willFill(Batch next) {
+    Extent first = pages.isEmpty() ? inPage : pages.getFirst().extent();
+    long ageMs = next.extent().newestMs() - first.newestMs();
+    return ageMs < Packer.LONGEST_MS * plainBytes / maxPlainBytes;
+  }
+
+  @Override
+  public void allowHaste() {
+    mayHasten = true;
   }
 
   @Override
@@ -115,6 +149,8 @@ final class StreamPacker implements Packer {
     byte[] bytes = Arrays.copyOfRange(frame.array(), from, frame.position());
     if (endsPage) {
       pages.add(page);
+      boolean busy = plainInPage / unindexed.size() >= LARGE_BATCH_BYTES;
+      zstd.setLevel(mayHasten && busy ? HASTY_LEVEL : LEVEL);
       indexPage();
       frames.add(Arrays.copyOf(frame.array(), frame.position()));
       frame.clear();

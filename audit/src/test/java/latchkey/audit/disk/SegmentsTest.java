@@ -116,6 +116,29 @@ class SegmentsTest {
   }
 
   @Test
+  void aBusySegmentThatBeginsInMidFileEndsSoonAndTheNextDoesNot() throws IOException {
+    try (var server = new Shelf(dir.resolve("server"), 10 << 20, _ -> new Space(900, 1000));
+        Shelf member = start("member", SORTING)) {
+      Packer first = server.pack(NAME);
+      first.allowHaste();
+      for (boolean room = true; room; room = first.takes(Batch.of(List.of(written.getLast())))) {
+        member.append(first.add(next(2000)), false).join();
+      }
+      member.append(first.seal(true).join(), false).join();
+      Batch all = Batch.of(written);
+
+      assertThat(all.lines().length()).isBetween(8 << 20, 9 << 20);
+      assertThat(unpacked("member/" + NAME)).isEqualTo(all.lines());
+
+      Packer second = server.pack("audit-s-a-2.jsonl.zst");
+      second.allowHaste();
+      second.add(all);
+
+      assertThat(second.takes(next(1))).isTrue();
+    }
+  }
+
+  @Test
   void aPieceThatWouldLeaveAGapIsRefusedAndSoIsANameThatLeavesTheFolder() throws IOException {
     try (Shelf member = start("member", SORTING)) {
       Packer packer = member.pack(NAME);
