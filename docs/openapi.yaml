@@ -19,6 +19,32 @@ paths:
           description: Signed in.
           content: {application/json: {schema: {$ref: "#/components/schemas/SignInReply"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sso/attempts:
+    post:
+      operationId: beginSso
+      summary: Begin a single sign-on. It needs a directory majority.
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SsoAttemptRequest"}}}
+      responses:
+        "200":
+          description: Send the browser to authorization_url.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SsoAttemptReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sso/proofs:
+    post:
+      operationId: proveSso
+      summary: Trade the browser's answer for a proof. The provider takes each answer once.
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SsoProofRequest"}}}
+      responses:
+        "200":
+          description: Send the proof to /v1/sign-ins.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SsoProofReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/invitations:
     post:
       operationId: invite
@@ -111,6 +137,18 @@ paths:
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ChangesRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/syncs:
+    post:
+      operationId: sync
+      summary: Bring a job's engineers in step with a whole list of people. For that job, and admins.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SyncRequest"}}}
       responses:
         "200": {$ref: "#/components/responses/Saved"}
         "503": {$ref: "#/components/responses/Refused"}
@@ -447,13 +485,57 @@ components:
   schemas:
     SignInRequest:
       type: object
-      description: Either key alone, or user, password and code.
+      description: Either key alone, or proof, or user, password and code.
       properties:
         user: {type: string}
         password: {type: string}
         code: {type: string, pattern: "^[0-9]{6}$"}
         request_id: {type: string, description: Random. A retry with it gets the same sign-in.}
         key: {type: string}
+        proof: {type: string}
+    SsoAttemptRequest:
+      type: object
+      required: [redirect_uri]
+      properties:
+        redirect_uri: {type: string, description: "http://127.0.0.1:PORT/callback, or one of the server's redirect_uris."}
+    SsoAttemptReply:
+      type: object
+      required: [authorization_url, state, attempt, expires_at]
+      properties:
+        authorization_url: {type: string}
+        state: {type: string, description: The browser returns with this.}
+        attempt: {type: string, description: A secret that the caller keeps.}
+        expires_at: {type: string, format: date-time}
+    SsoProofRequest:
+      type: object
+      required: [attempt, response]
+      properties:
+        attempt: {type: string}
+        response: {type: string, description: The query that the browser returned with.}
+    SsoProofReply:
+      type: object
+      required: [proof]
+      properties:
+        proof: {type: string}
+    SyncRequest:
+      type: object
+      required: [request_id, job, people]
+      properties:
+        request_id: {type: string}
+        dry_run: {type: boolean}
+        job: {type: string}
+        issuer: {type: string, description: The provider that knows the people by their subjects.}
+        confirm_removals: {type: boolean}
+        people:
+          type: array
+          items:
+            type: object
+            required: [id, groups]
+            properties:
+              id: {type: string, description: It outlasts a rename.}
+              name: {type: string}
+              groups: {type: array, items: {type: string}}
+              subject: {type: string}
     SignInReply:
       type: object
       required: [credential, id, expires_at]
@@ -639,8 +721,11 @@ components:
         password_hash: {type: string, description: Argon2id in PHC form.}
         totp_secret: {type: string, description: Base32.}
         keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
-        admin_rights: {type: array, items: {type: string, enum: [read, revoke, unlock, invite, inventory]}}
+        admin_rights: {type: array, items: {type: string, enum: [read, revoke, unlock, invite, inventory, sync]}}
         invite_groups: {type: array, items: {type: string}, description: It may invite engineers who have the grants of these groups.}
+        sync_groups: {type: array, items: {type: string}}
+        sso: {type: object, properties: {issuer: {type: string}, subject: {type: string}}}
+        synced: {type: object, properties: {by: {type: string}, id: {type: string}}}
     Key:
       type: object
       required: [id, hash]
@@ -811,6 +896,9 @@ components:
         admin: {type: boolean}
         admin_rights: {type: array, items: {type: string}}
         invite_groups: {type: array, items: {type: string}}
+        sync_groups: {type: array, items: {type: string}}
+        sso: {type: object, properties: {issuer: {type: string}, subject: {type: string}}}
+        synced: {type: object, properties: {by: {type: string}, id: {type: string}}}
         groups: {type: array, items: {type: string}}
         keys: {type: array, items: {type: string}, description: Their ids.}
         require_message_authenticator: {type: boolean}

@@ -143,6 +143,9 @@ public enum Feature {
   /** A second lock on a subject stands beside the first, and each is released on its own. */
   SEPARATE_LOCKS(5),
 
+  /** An engineer can sign in through the company's provider, and be kept by a sync. */
+  COMPANY_IDENTITIES(5),
+
   /** Two changes of the estate conflict only if they are about the same record. */
   CONFLICTS_BY_RECORD(5),
 

@@ -144,7 +144,7 @@ final class ApplyCommand implements Callable<Integer> {
   }
 
   /** As after a lock, no credential that an edit has ended can be had again. */
-  private static @Nullable Enforcement enforcement(
+  static @Nullable Enforcement enforcement(
       Client client, String credential, long index, List<String> revoked) {
     List<MarkSpec> marks =
         revoked.stream().map(id -> MarkCommand.markOn("lock", id, null)).toList();

@@ -9,6 +9,7 @@ import latchkey.api.SignInRequest;
 import latchkey.client.Client;
 import latchkey.config.LabFile;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -28,13 +29,16 @@ final class LoginCommand implements Callable<Integer> {
       description = "With --lab: any of its engineers or jobs, or admin.")
   private @Nullable String user;
 
+  @ArgGroup(exclusive = false)
+  private @Nullable BrowserSignOn sso;
+
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
   @Mixin private final Output output = new Output();
 
   @Override
   public Integer call() throws IOException {
     try (Connection connection = cluster.connect()) {
-      SignInReply signIn = connection.logIn(request());
+      SignInReply signIn = connection.logIn(request(connection.client()));
       output.report(
           new Report(signIn.id(), signIn.expiresAt()),
           "Signed in until " + signIn.expiresAt() + " (" + signIn.id() + ").");
@@ -42,7 +46,14 @@ final class LoginCommand implements Callable<Integer> {
     return 0;
   }
 
-  private SignInRequest request() throws IOException {
+  private SignInRequest request(Client client) throws IOException {
+    if (sso != null) {
+      if (user != null) {
+        throw new IllegalArgumentException(
+            "give no USER with --sso: the provider says who you are");
+      }
+      return SignInRequest.withProof(sso.proofFrom(client), Client.newRequestId());
+    }
     if (user == null) {
       return SignInRequest.withKey(
           cluster
@@ -50,7 +61,7 @@ final class LoginCommand implements Callable<Integer> {
               .orElseThrow(
                   () ->
                       new IllegalArgumentException(
-                          "give USER, or a job's key by --key-file or LATCHKEY_KEY")));
+                          "give USER, --sso, or a job's key by --key-file or LATCHKEY_KEY")));
     }
     Optional<LabFile> lab = cluster.lab();
     if (lab.isPresent()) {

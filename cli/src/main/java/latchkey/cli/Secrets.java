@@ -6,10 +6,10 @@ import static java.util.Objects.requireNonNull;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import latchkey.config.SecretFile;
 import latchkey.model.Passwords;
 
 /** The ways a secret reaches a command. None is its command line, which other users can read. */
@@ -64,17 +64,6 @@ final class Secrets {
   }
 
   static String inFile(Path file) throws IOException {
-    String secret;
-    try {
-      secret = Files.readString(file).replace("\uFEFF", "").strip();
-    } catch (FileSystemException namesTheFile) {
-      throw namesTheFile;
-    } catch (IOException e) {
-      throw new IOException(file + " is not a text file in UTF-8", e);
-    }
-    if (secret.isEmpty() || secret.lines().count() > 1) {
-      throw new IOException(file + " must hold one line, with the secret alone");
-    }
-    return secret;
+    return SecretFile.read(file);
   }
 }

@@ -6,12 +6,13 @@ import latchkey.model.JobKey;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An engineer or a job. A password, code secret or key list that is left out stays as it is.
+ * An engineer or a job. A password, code secret, key list, {@code sso} or {@code synced} that is
+ * left out stays as it is.
  *
  * @param kind {@code engineer} or {@code job}
  * @param passwordHash Argon2id, as a PHC string
  * @param totpSecret base32
- * @param adminRights any of read, revoke, unlock, invite and inventory
+ * @param adminRights any of read, revoke, unlock, invite, inventory and sync
  * @param inviteGroups it may invite engineers who have the grants of these groups
  */
 public record PrincipalSpec(
@@ -23,7 +24,41 @@ public record PrincipalSpec(
     @Nullable String totpSecret,
     @Nullable List<Key> keys,
     @Nullable List<String> adminRights,
-    @Nullable List<String> inviteGroups) {
+    @Nullable List<String> inviteGroups,
+    @Nullable List<String> syncGroups,
+    @Nullable Identity sso,
+    @Nullable Keeper synced) {
+  /** Who the engineer is at the company's provider. With neither field, nobody. */
+  public record Identity(@Nullable String issuer, @Nullable String subject) {}
+
+  /** The job whose sync keeps the engineer, and the person's id there. With neither field, none. */
+  public record Keeper(@Nullable String by, @Nullable String id) {}
+
+  /** With nothing of the company's provider or directory. */
+  public PrincipalSpec(
+      String name,
+      String kind,
+      @Nullable List<String> groups,
+      @Nullable Boolean admin,
+      @Nullable String passwordHash,
+      @Nullable String totpSecret,
+      @Nullable List<Key> keys,
+      @Nullable List<String> adminRights,
+      @Nullable List<String> inviteGroups) {
+    this(
+        name,
+        kind,
+        groups,
+        admin,
+        passwordHash,
+        totpSecret,
+        keys,
+        adminRights,
+        inviteGroups,
+        null,
+        null,
+        null);
+  }
 
   /**
    * A job's key.

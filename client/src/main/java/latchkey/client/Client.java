@@ -54,8 +54,10 @@ import latchkey.api.ResealRequest;
 import latchkey.api.RetiredNamesReply;
 import latchkey.api.SignInReply;
 import latchkey.api.SignInRequest;
+import latchkey.api.Sso;
 import latchkey.api.StatusReply;
 import latchkey.api.SubjectKind;
+import latchkey.api.SyncRequest;
 import latchkey.api.TokenReply;
 import latchkey.api.UpgradeRequest;
 import latchkey.api.WhoamiReply;
@@ -146,6 +148,18 @@ public final class Client {
         SignInReply.class,
         _ -> {},
         timeout.toMillis());
+  }
+
+  public CompletableFuture<Sso.AttemptReply> beginSso(String redirectUri) {
+    return call(
+        post("/v1/sso/attempts", null, new Sso.AttemptRequest(redirectUri)),
+        Sso.AttemptReply.class);
+  }
+
+  public CompletableFuture<Sso.ProofReply> proveSso(String attempt, String response) {
+    return call(
+        post("/v1/sso/proofs", null, new Sso.ProofRequest(attempt, response)),
+        Sso.ProofReply.class);
   }
 
   public CompletableFuture<TokenReply> mint(String credential, String device) {
@@ -285,6 +299,10 @@ public final class Client {
 
   public CompletableFuture<ChangeReply> apply(String credential, ChangesRequest request) {
     return change(new Request("/v1/changes", credential, Json.write(request), BULK_TIMEOUT));
+  }
+
+  public CompletableFuture<ChangeReply> sync(String credential, SyncRequest request) {
+    return change(new Request("/v1/syncs", credential, Json.write(request), BULK_TIMEOUT));
   }
 
   public CompletableFuture<ChangeReply> reseal(String credential, ResealRequest request) {

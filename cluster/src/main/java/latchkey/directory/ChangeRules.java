@@ -131,7 +131,8 @@ public final class ChangeRules {
   }
 
   static boolean isUsableAdmin(Account account, View view) {
-    if (!account.principal().admin()) {
+    // A synced admin may leave at any time, and that must not hold up the sync.
+    if (!account.principal().admin() || account.principal().synced().isPresent()) {
       return false;
     }
     LongPredicate works =

@@ -53,6 +53,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   private final SecretSteps secrets = new SecretSteps();
   private final Answers changes = new Answers(Duration.ofDays(1));
   private final Overtaking overtaking = new Overtaking(changes, new RecentChanges());
+  private final SpentProofs proofs = new SpentProofs();
   private final OwnMarks ownMarks = new OwnMarks();
   private final Answers signIns = new Answers(Duration.ofMinutes(2));
   private final Deque<Dated> pastIndexes = new ArrayDeque<>();
@@ -265,6 +266,9 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       case Proposal.SwitchOn switchOn -> switchOn(switchOn);
       case Proposal.SpendCode spend ->
           signIns.once(spend.attempt(), spend.attempt(), nowMs, () -> signIn(spend));
+      case Proposal.SpendProof spend ->
+          signIns.once(
+              spend.attempt(), spend.attempt(), nowMs, () -> proofs.spend(spend, view(), nowMs));
       case Proposal.Enrol enrol -> enrol(enrol);
       case Proposal.Resolve question -> resolve(question);
       case Proposal.Grow(SignIn by, Growth growth) -> grow(by, growth);
@@ -564,7 +568,8 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
         servers.freeze(),
         tail.freeze(),
         overtaking.recent().freeze(),
-        ownMarks.freeze());
+        ownMarks.freeze(),
+        proofs.freeze());
   }
 
   @Override
@@ -584,5 +589,6 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     tail.restore(in, version);
     overtaking.recent().restore(in, version);
     ownMarks.restore(in, version);
+    proofs.restore(in, version);
   }
 }

@@ -11,6 +11,7 @@ import latchkey.model.Invitation;
 import latchkey.model.LocalLock;
 import latchkey.model.Mark;
 import latchkey.model.SignIn;
+import latchkey.model.SsoProof;
 import latchkey.model.Target;
 import latchkey.wire.Since;
 
@@ -117,6 +118,15 @@ public sealed interface Proposal {
   /** Gives {@link Saved}. */
   @Since(5)
   record CloseNames(Origin origin, Delta.Closed closed) implements Proposal {}
+
+  /**
+   * Signs in the engineer who has the proof's identity. Gives a {@link SignIn}.
+   *
+   * @param attempt a hash of the request id and the proof, by which a retry is known
+   */
+  @Since(5)
+  record SpendProof(String principal, SsoProof proof, Digest attempt, long serial, long lifetimeMs)
+      implements Proposal {}
 
   /** The settings in force and the random serial number, which a state machine cannot look up. */
   record Terms(long serial, long signInLifetimeMs, int wrongCodeLimit, long codeLockMs) {}

@@ -73,7 +73,10 @@ public record Restore(
     }
 
     private static Known of(String name, Optional<Hashed> hashed) {
-      int level = Feature.BACKUPS.level();
+      boolean isNewer =
+          hashed.orElse(null) instanceof OfAccount account
+              && account.principal().usesCompanyIdentities();
+      int level = (isNewer ? Feature.COMPANY_IDENTITIES : Feature.BACKUPS).level();
       return new Known(name, hashed.map(it -> Digest.of(HASHED.encode(it, level))));
     }
   }

@@ -1,5 +1,7 @@
 package latchkey.model;
 
+import latchkey.wire.Since;
+
 /** A part of what an admin may do. {@link Authority} has the limits of each. */
 public enum AdminRight {
   /** Read the estate, locks, logins and the audit log. */
@@ -9,7 +11,10 @@ public enum AdminRight {
   UNLOCK,
   INVITE,
   /** Add, change and remove devices. */
-  INVENTORY;
+  INVENTORY,
+  /** Add, change and remove the engineers that it keeps in step with the company's directory. */
+  @Since(5)
+  SYNC;
 
   public String word() {
     return Names.fold(name());

@@ -95,6 +95,9 @@ public final class Authority {
     if (engineer.isPrivileged()) {
       return onlyAnAdmin("invite " + engineer.name() + ", who has admin rights");
     }
+    if (engineer.sso().isPresent()) {
+      return onlyAnAdmin("give a password to " + engineer.name() + ", who has single sign-on");
+    }
     return grantBeyondReach(engineer)
         .map(
             grant ->
@@ -126,7 +129,10 @@ public final class Authority {
     if (caller.admin()) {
       return;
     }
-    require(Need.EDIT_DEVICES);
+    if (!meets(Need.SYNC)) {
+      require(Need.EDIT_DEVICES);
+    }
+    var sync = new SyncScope(caller);
     Set<String> locked =
         marks
             .locks()
@@ -137,6 +143,12 @@ public final class Authority {
             .collect(toSet());
     edits.forEach(
         edit -> {
+          if (meets(Need.SYNC) && sync.allows(edit, estate)) {
+            return;
+          }
+          if (!meets(Need.EDIT_DEVICES)) {
+            throw onlyAnAdmin("change anything but this job's own engineers and its sync_groups");
+          }
           if (!(edit instanceof Edit.PutDevice || edit instanceof Edit.RemoveDevice)) {
             throw onlyAnAdmin("change anything but devices");
           }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ public final class EstateEditor {
   private final List<Subject> ended = new ArrayList<>();
   private final List<Subject> keysOfRemoved = new ArrayList<>();
   private final List<Edit.ResealDevice> resealsOfRemoved = new ArrayList<>();
+  private final Set<SsoIdentity> newIdentities = new HashSet<>();
   private final List<String> demoted = new ArrayList<>();
   private final List<String> editedDevices = new ArrayList<>();
 
@@ -124,6 +126,8 @@ public final class EstateEditor {
         }
       }
     }
+    Table<String, Account> allAccounts = accounts.done();
+    checkIdentitiesIn(allAccounts);
     Policy policy = before.policy();
     NavigableMap<String, Grant> grants = grantsAfter(policy.grants());
     boolean keepsEveryRole = roles.keySet().containsAll(policy.roles().keySet());
@@ -144,7 +148,7 @@ public final class EstateEditor {
             : new Platforms(ownPlatforms);
     checkUsesOf(platforms);
     return new Estate(
-        accounts.done(),
+        allAccounts,
         devices.done(),
         byPrefix.done(),
         lengths.stream().mapToInt(Integer::intValue).toArray(),
@@ -153,6 +157,24 @@ public final class EstateEditor {
             ? policy
             : new Policy(roles, grants, platforms),
         before.lineages());
+  }
+
+  private void checkIdentitiesIn(Table<String, Account> all) {
+    if (newIdentities.isEmpty()) {
+      return;
+    }
+    var holders = new HashMap<SsoIdentity, String>();
+    all.values()
+        .map(Account::principal)
+        .filter(it -> it.sso().filter(newIdentities::contains).isPresent())
+        .sorted(Comparator.comparing(Principal::name))
+        .forEach(
+            it -> {
+              String other = holders.put(it.sso().orElseThrow(), it.name());
+              if (other != null) {
+                throw conflict("%s and %s have the same 'sso'.".formatted(other, it.name()));
+              }
+            });
   }
 
   private NavigableMap<String, Grant> grantsAfter(NavigableMap<String, Grant> old) {
@@ -195,7 +217,14 @@ public final class EstateEditor {
 
   private void put(Principal principal) {
     Account old = accounts.get(principal.name());
-    if (old != null && old.principal().kind() == principal.kind()) {
+    Optional<SsoIdentity> oldSso = old == null ? Optional.empty() : old.principal().sso();
+    if (!oldSso.equals(principal.sso())) {
+      principal.sso().ifPresent(newIdentities::add);
+    }
+    if (old != null && isTheSame(old.principal(), principal)) {
+      if (oldSso.isPresent() && !oldSso.equals(principal.sso())) {
+        ended.add(Subject.principal(principal.name()));
+      }
       accounts.put(
           principal.name(), new Account(principal, old.enrolment(), old.keys(), old.rank()));
       if (Stream.of(Need.ADMIN, Need.INVITE)
@@ -216,6 +245,13 @@ public final class EstateEditor {
       newRank = 1 + before.accounts().values().mapToInt(Account::rank).max().orElse(0);
     }
     return newRank;
+  }
+
+  /** Somebody else who takes a name inherits neither its password nor its sign-ins. */
+  private static boolean isTheSame(Principal old, Principal principal) {
+    String was = old.synced().map(Synced::id).orElse("");
+    String is = principal.synced().map(Synced::id).orElse("");
+    return old.kind() == principal.kind() && (was.isEmpty() || is.isEmpty() || was.equals(is));
   }
 
   private void enrol(String name, Enrolment enrolment) {

@@ -45,6 +45,21 @@ public record Inviter(String name, List<String> groups) {
             });
   }
 
+  /** The same for one engineer, whose record is to become this. */
+  public static void checkNoGain(Account old, Principal engineer, Estate estate) {
+    old.enrolment()
+        .flatMap(Enrolment::inviter)
+        .ifPresent(
+            desk ->
+                desk.checkGain(
+                    old.principal(),
+                    engineer,
+                    estate.policy().grants().values(),
+                    estate,
+                    estate,
+                    new OnJunos(estate)));
+  }
+
   private void checkGain(
       Principal was,
       Principal is,

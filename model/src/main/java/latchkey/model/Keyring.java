@@ -34,7 +34,9 @@ public final class Keyring {
     SIGN_IN,
     INVITATION,
     SNAPSHOT,
-    BACKUP
+    BACKUP,
+    SSO_ATTEMPT,
+    SSO_PROOF
   }
 
   /** A quicker way to the same bytes of AES-256-GCM. A box is a nonce, a ciphertext and a tag. */

@@ -15,7 +15,8 @@ public enum Need {
   UNLOCK(AdminRight.UNLOCK),
   MARK(AdminRight.REVOKE, AdminRight.UNLOCK),
   INVITE(AdminRight.INVITE),
-  EDIT_DEVICES(AdminRight.INVENTORY);
+  EDIT_DEVICES(AdminRight.INVENTORY),
+  SYNC(AdminRight.SYNC);
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of gives an immutable list.
   private final List<AdminRight> anyOf;

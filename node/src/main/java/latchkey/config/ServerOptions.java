@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import latchkey.model.Prefix;
+import latchkey.server.oidc.OidcOptions;
 
 /**
  * How a server uses its machine. The topology gives these for all servers, and each server's own
@@ -23,9 +24,18 @@ public record ServerOptions(
     int auditFiles,
     Optional<Endpoint> syslog,
     Optional<KafkaOptions> kafka,
-    Optional<SyslogTlsOptions> syslogTls) {
+    Optional<SyslogTlsOptions> syslogTls,
+    Optional<OidcOptions> oidc) {
   public static final ServerOptions DEFAULT =
-      new ServerOptions(List.of(), 0, 128, 0, Optional.empty(), Optional.empty(), Optional.empty());
+      new ServerOptions(
+          List.of(),
+          0,
+          128,
+          0,
+          Optional.empty(),
+          Optional.empty(),
+          Optional.empty(),
+          Optional.empty());
 
   /** Reads the document's {@code server_options} key, and each path in it with {@code paths}. */
   static ServerOptions in(Yaml document, Function<Yaml, Path> paths) {
@@ -40,7 +50,8 @@ public record ServerOptions(
         "audit_files",
         "syslog",
         "kafka",
-        "syslog_tls");
+        "syslog_tls",
+        "oidc");
     return new ServerOptions(
         yaml.itemsOf("proxy_senders").stream().map(item -> item.as(Prefix::parse)).toList(),
         yaml.find("threads").map(value -> value.integer(0, 256)).orElse(DEFAULT.threads),
@@ -50,7 +61,8 @@ public record ServerOptions(
         yaml.find("audit_files").map(count -> count.integer(0, 100_000)).orElse(DEFAULT.auditFiles),
         yaml.find("syslog").map(value -> value.as(Endpoint::parse)),
         yaml.find("kafka").map(value -> KafkaOptions.read(value, paths)),
-        yaml.find("syslog_tls").map(value -> SyslogTlsOptions.read(value, paths)));
+        yaml.find("syslog_tls").map(value -> SyslogTlsOptions.read(value, paths)),
+        yaml.find("oidc").map(value -> OidcSection.read(value, paths)));
   }
 
   Map<String, Object> document() {
@@ -62,6 +74,7 @@ public record ServerOptions(
     syslog.ifPresent(endpoint -> document.put("syslog", endpoint.toString()));
     kafka.ifPresent(options -> document.put("kafka", options.document()));
     syslogTls.ifPresent(options -> document.put("syslog_tls", options.document()));
+    oidc.ifPresent(options -> document.put("oidc", OidcSection.document(options)));
     return document;
   }
 }

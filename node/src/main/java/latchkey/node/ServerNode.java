@@ -8,12 +8,14 @@ import java.net.InetAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import latchkey.config.ProcessConfig;
+import latchkey.config.SecretFile;
 import latchkey.config.ServerConfig;
 import latchkey.config.ServerOptions;
 import latchkey.directory.DirectoryClient;
@@ -31,6 +33,7 @@ import latchkey.model.Layout;
 import latchkey.model.Prefix;
 import latchkey.server.Broker;
 import latchkey.server.Hashing;
+import latchkey.server.IdentityProvider;
 import latchkey.server.api.ApiServer;
 import latchkey.server.api.http.ServerTls;
 import latchkey.server.audit.AuditWriter;
@@ -42,6 +45,8 @@ import latchkey.server.metrics.CountingAudit;
 import latchkey.server.metrics.MemberMetrics;
 import latchkey.server.metrics.RequestMetrics;
 import latchkey.server.metrics.UpkeepMetrics;
+import latchkey.server.oidc.OidcOptions;
+import latchkey.server.oidc.OidcProvider;
 import latchkey.server.snapshot.Folder;
 import latchkey.server.snapshot.Rewrites;
 import latchkey.server.snapshot.Seal;
@@ -74,6 +79,7 @@ public final class ServerNode {
   private final Keyring keyring;
   private final PrometheusRegistry metrics = new PrometheusRegistry();
   private final Snapshots snapshots;
+  private final Optional<IdentityProvider> provider;
   private volatile boolean portsOpen;
 
   /** What the snapshots prove. They are read while the rest of the server is put together. */
@@ -81,6 +87,7 @@ public final class ServerNode {
 
   private ServerNode(ServerConfig config, Path configFile) throws IOException {
     this.config = config;
+    provider = providerIn(config.options());
     ProcessConfig process = config.process();
     keyring =
         process
@@ -153,6 +160,7 @@ public final class ServerNode {
             apiTls,
             broker,
             log.search,
+            provider,
             node.config.cluster(),
             node.id(),
             metrics,
@@ -184,6 +192,17 @@ public final class ServerNode {
             showLifeWhileHeld(turn);
           }
         });
+  }
+
+  private static Optional<IdentityProvider> providerIn(ServerOptions options) throws IOException {
+    OidcOptions oidc = options.oidc().orElse(null);
+    if (oidc == null) {
+      return Optional.empty();
+    }
+    Path file = oidc.clientSecretFile().orElse(null);
+    Optional<String> secret = file == null ? Optional.empty() : Optional.of(SecretFile.read(file));
+    return Optional.of(
+        OidcProvider.of(oidc, secret, Thread.ofPlatform().daemon().name("oidc")::start));
   }
 
   /** A server that waits for its witness needs no CPU. */

@@ -56,6 +56,7 @@ public final class Broker {
   private final KeyFit keyFit;
   private final BooleanSupplier portsOpen;
   private final SignIns signIns;
+  private final LastAdmin lastAdmin;
   private final Mints mints;
   private final Logins logins;
   private final Authorizer authorizer;
@@ -83,7 +84,7 @@ public final class Broker {
 
     keyFit = new KeyFit(core.keyring, () -> core.view().estate());
     arrivals = new Arrivals(core.loop);
-    var lastAdmin = new LastAdmin(core, () -> localLocking().everywhere());
+    lastAdmin = new LastAdmin(core, () -> localLocking().everywhere());
     signIns = new SignIns(core, passwords, lastAdmin);
     mints = new Mints(core);
     intake = new Intake(core);
@@ -124,6 +125,11 @@ public final class Broker {
 
   public SignIns signIns() {
     return signIns;
+  }
+
+  /** Call it once. The worker looks through the estate for an identity. */
+  public SingleSignOn singleSignOn(IdentityProvider provider, Executor worker) {
+    return new SingleSignOn(core, signIns, changes, lastAdmin, provider, worker);
   }
 
   public Enrolments enrolments() {

@@ -345,7 +345,7 @@ public final class SignIns {
     return Refused.ifUndecided(core.directory.propose(spend, SignIn.class), Refusal.NO_MAJORITY);
   }
 
-  private CompletableFuture<SignedIn> issued(CompletableFuture<SignIn> result, String... fields) {
+  CompletableFuture<SignedIn> issued(CompletableFuture<SignIn> result, String... fields) {
     return core.audited(
             result,
             this::stakeOf,

@@ -139,7 +139,8 @@ final class ExportBenchmark {
                   Optional.of(files.clientKey()),
                   SyslogTlsOptions.USUAL_MESSAGE_BYTES));
     }
-    return new ServerOptions(List.of(), 0, 128, 0, Optional.empty(), kafka, syslog);
+    return new ServerOptions(
+        List.of(), 0, 128, 0, Optional.empty(), kafka, syslog, Optional.empty());
   }
 
   /** A server's own files, with no members. */

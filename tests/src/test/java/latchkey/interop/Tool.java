@@ -30,6 +30,12 @@ enum Tool {
   OATHTOOL("oathtool", "oathtool", "--version"),
   HAPROXY("haproxy", "/usr/sbin/haproxy", "-v"),
   RSYSLOG("rsyslog-gnutls", "/usr/sbin/rsyslogd", "-v"),
+  SLAPD("slapd", "/usr/sbin/slapd", "-VV"),
+  NODE(
+      "nodejs, with npm's oidc-provider in target/oidc,",
+      "node",
+      "-e",
+      "require.resolve('oidc-provider', {paths: ['target/oidc']})"),
   TSHARK("tshark", "tshark", "--interface=lo", "--list-data-link-types");
 
   private final String debianPackage;

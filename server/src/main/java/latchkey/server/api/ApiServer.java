@@ -5,9 +5,12 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ForkJoinPool;
 import latchkey.audit.ClusterSearch;
 import latchkey.linux.Capacity;
 import latchkey.server.Broker;
+import latchkey.server.IdentityProvider;
 import latchkey.server.api.http.Endpoint;
 import latchkey.server.api.http.HttpsListener;
 import latchkey.server.api.http.Limits;
@@ -33,6 +36,7 @@ public final class ApiServer implements AutoCloseable {
       ServerTls tls,
       Broker broker,
       ClusterSearch auditSearch,
+      Optional<IdentityProvider> provider,
       String cluster,
       String processId,
       PrometheusRegistry metrics,
@@ -43,7 +47,10 @@ public final class ApiServer implements AutoCloseable {
     var endpoints = new ArrayList<Endpoint>(changes.all());
     endpoints.addAll(reads.all());
     endpoints.addAll(new EnrolmentEndpoints(broker).all());
-    endpoints.addAll(new CredentialEndpoints(broker).all());
+    var sso =
+        new SsoEndpoints(provider.map(it -> broker.singleSignOn(it, ForkJoinPool.commonPool())));
+    endpoints.addAll(sso.all());
+    endpoints.addAll(new CredentialEndpoints(broker, sso).all());
     endpoints.addAll(new LoginEndpoints(broker).all());
     endpoints.addAll(new AuditEndpoints(broker, auditSearch).all());
     endpoints.addAll(new PolicyEndpoints(broker).all());

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -20,7 +21,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import latchkey.api.ChangeReply;
 import latchkey.api.ChangesRequest;
 import latchkey.api.Diff;
@@ -28,6 +31,7 @@ import latchkey.api.LocksReply;
 import latchkey.api.Outcome;
 import latchkey.api.ResealRequest;
 import latchkey.api.SubjectKind;
+import latchkey.api.SyncRequest;
 import latchkey.directory.ChangeRules;
 import latchkey.directory.Footprint;
 import latchkey.directory.Locks;
@@ -37,6 +41,7 @@ import latchkey.model.Authority;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Inviter;
+import latchkey.model.LocalLock;
 import latchkey.model.LockHeirs;
 import latchkey.model.Need;
 import latchkey.model.Refusal;
@@ -71,7 +76,7 @@ final class ChangeEndpoints implements AutoCloseable {
       String requestId,
       Digest content,
       boolean dryRun,
-      Function<View, Planned> planner) {}
+      Function<Ground, Planned> planner) {}
 
   /** What a change is planned on, and who may make it. */
   private record Ground(Changes.Basis basis, Authority authority, LocalLocking.Listing local) {}
@@ -105,6 +110,10 @@ final class ChangeEndpoints implements AutoCloseable {
             "/v1/reseals",
             call -> admit(call, Need.ADMIN, Bodies.SMALL_BYTES),
             call -> on(changeWorker, () -> reseal(call))),
+        Endpoint.post(
+            "/v1/syncs",
+            call -> admit(call, Need.SYNC, CHANGES_BYTES),
+            call -> on(changeWorker, () -> sync(call))),
         Endpoint.get("/v1/locks", this::locks));
   }
 
@@ -170,7 +179,8 @@ final class ChangeEndpoints implements AutoCloseable {
             requestId,
             content,
             request.dryRun(),
-            view -> {
+            ground -> {
+              View view = ground.basis().view();
               var plan =
                   new ChangePlan(request, view.estate(), specs, LocalDate.now(ZoneOffset.UTC));
               var authority = Authority.of(view.estate(), by.principal());
@@ -187,6 +197,41 @@ final class ChangeEndpoints implements AutoCloseable {
                       : plan.diffWithoutPolicy(view.marks());
               return new Planned(plan.edits(), plan.footprint(), diff, plan.auditRecords());
             }));
+  }
+
+  private CompletableFuture<ChangeReply> sync(Call call) {
+    StreamedJson.checkSize(call.body(), ChangePlan.MAX_RECORDS, CHANGES_TOKENS);
+    var body = new DigestInputStream(call.body(), Digest.sha256());
+    SyncRequest request = Bodies.read(body, SyncRequest.class);
+    String caller = SignIn.verify(call.bearer(), broker.keyring()).orElseThrow().principal();
+    return edit(
+        call,
+        new Editing(
+            Need.SYNC,
+            Specs.requestId(request.requestId()),
+            Digest.of(body.getMessageDigest().digest()),
+            request.dryRun(),
+            ground -> {
+              View view = ground.basis().view();
+              IdentitySpecs.requireLevel(view.level());
+              if (!caller.equals(request.job())) {
+                ground.authority().require(Need.ADMIN);
+              }
+              var plan = new SyncPlan(request, view.estate(), mayBeLocked(view, ground.local()));
+              return new Planned(plan.edits(), plan.footprint(), plan.diff(), plan.auditRecords());
+            }));
+  }
+
+  private static Predicate<String> mayBeLocked(View view, LocalLocking.Listing local) {
+    Set<Subject> held =
+        local.byRegion().values().stream()
+            .flatMap(List::stream)
+            .map(LocalLock::subject)
+            .collect(Collectors.toSet());
+    return name ->
+        !local.unanswered().isEmpty()
+            || held.contains(Subject.principal(name))
+            || view.marks().lockOn(Subject.principal(name)) != 0;
   }
 
   /** A retry is planned against an estate that has the change already. */
@@ -213,8 +258,8 @@ final class ChangeEndpoints implements AutoCloseable {
             Specs.requestId(request.requestId()),
             Digest.of("reseal"),
             request.dryRun(),
-            view -> {
-              var plan = Resealing.of(view.estate(), broker.keyring());
+            ground -> {
+              var plan = Resealing.of(ground.basis().view().estate(), broker.keyring());
               return new Planned(
                   plan.edits(),
                   Footprint.EVERYTHING,
@@ -239,14 +284,16 @@ final class ChangeEndpoints implements AutoCloseable {
                 broker
                     .signIns()
                     .judge(call.bearer(), need, "change", call.source())
-                    .thenCompose(by -> ground(basis, by)));
+                    .thenCompose(by -> ground(basis, by, need)));
   }
 
-  /** Local locks bind an admin only in a move, so other changes wait for no silent region. */
-  private CompletableFuture<Ground> ground(Changes.Basis basis, SignIn by) {
+  /**
+   * Local locks bind an admin only in a move or a sync, so other changes wait for no silent region.
+   */
+  private CompletableFuture<Ground> ground(Changes.Basis basis, SignIn by, Need need) {
     var authority = Authority.of(basis.view().estate(), by.principal());
     CompletableFuture<LocalLocking.Listing> local =
-        authority.meets(Need.ADMIN)
+        authority.meets(Need.ADMIN) && need != Need.SYNC
             ? completedFuture(LocalLocking.Listing.NONE)
             : broker.localLocking().everywhere();
     return local.thenApply(listing -> new Ground(basis, authority, listing));
@@ -262,7 +309,7 @@ final class ChangeEndpoints implements AutoCloseable {
     View view = basis.view();
     Planned plan;
     try {
-      plan = editing.planner().apply(view);
+      plan = editing.planner().apply(ground);
       ground
           .authority()
           .checkKeepsLocalLocks(
@@ -314,7 +361,8 @@ final class ChangeEndpoints implements AutoCloseable {
             editing.requestId(),
             editing.content(),
             basis.index(),
-            basis.isLate() ? Footprint.EVERYTHING : plan.footprint(),
+            // Reading a directory makes most syncs late. Edits of devices must not starve them.
+            basis.isLate() && editing.need() != Need.SYNC ? Footprint.EVERYTHING : plan.footprint(),
             plan.edits(),
             plan.auditRecords(),
             call.source())

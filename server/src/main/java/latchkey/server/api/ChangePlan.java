@@ -33,6 +33,7 @@ import latchkey.model.JobKey;
 import latchkey.model.Marks;
 import latchkey.model.Names;
 import latchkey.model.Prefix;
+import latchkey.model.Principal;
 import latchkey.model.Refused;
 import latchkey.model.Rights;
 import latchkey.model.Role;
@@ -221,7 +222,7 @@ final class ChangePlan {
         "/principals",
         request.principals(),
         (spec, at) -> {
-          List<Edit> asked = specs.principal(spec);
+          List<Edit> asked = specs.principal(spec, before);
           asked.forEach(this::checkKeys);
           edits.addAll(asked);
           claim(RecordKind.PRINCIPAL, Names.fold(spec.name()), at);
@@ -437,7 +438,13 @@ final class ChangePlan {
     prunedKinds.add(kind);
     Stream<String> stored =
         switch (kind) {
-          case PRINCIPAL -> before.accounts().values().map(account -> account.principal().name());
+          case PRINCIPAL ->
+              before
+                  .accounts()
+                  .values()
+                  .map(Account::principal)
+                  .filter(it -> it.synced().isEmpty())
+                  .map(Principal::name);
           case DEVICE -> before.devices().values().map(Device::name);
           case ROLE -> before.policy().roles().keySet().stream();
           case GRANT -> before.policy().grants().keySet().stream();
@@ -459,8 +466,7 @@ final class ChangePlan {
             bySkipped.getOrDefault(true, List.of()))
         .forEach(removalWarnings::add);
     List<String> pruned = bySkipped.getOrDefault(false, List.of());
-    if (pruned.size() > Math.max(FEW_RECORDS, SMALL_SHARE * present.size())
-        && !Boolean.TRUE.equals(request.confirmPrune())) {
+    if (isMuch(pruned.size(), present.size()) && !Boolean.TRUE.equals(request.confirmPrune())) {
       String doubt =
           "Pruning removes %d of the %d %s. If that is meant, add --confirm-prune (in the API, confirm_prune)."
               .formatted(pruned.size(), present.size(), list);
@@ -470,6 +476,10 @@ final class ChangePlan {
       removalWarnings.add(doubt);
     }
     pruned.forEach(name -> remove(kind, name, "/prune"));
+  }
+
+  static boolean isMuch(int removed, int present) {
+    return removed > Math.max(FEW_RECORDS, SMALL_SHARE * present);
   }
 
   private void claim(RecordKind kind, String name, String at) {

@@ -17,12 +17,13 @@ import latchkey.server.api.http.Endpoint;
 import latchkey.server.api.http.Rejection;
 import latchkey.server.api.http.Reply;
 import latchkey.server.api.http.StreamedJson;
+import org.jspecify.annotations.Nullable;
 
 /** Sign-ins and tokens: small, frequent, and handled on the connection's own thread. */
-record CredentialEndpoints(Broker broker) {
+record CredentialEndpoints(Broker broker, SsoEndpoints sso) {
 
   private static final List<String> SIGN_IN_FIELDS =
-      List.of("user", "password", "code", "request_id", "key");
+      List.of("user", "password", "code", "request_id", "key", "proof");
   private static final List<String> TOKEN_FIELDS = List.of("device");
 
   List<Endpoint> all() {
@@ -39,8 +40,15 @@ record CredentialEndpoints(Broker broker) {
 
   private CompletableFuture<SignedIn> signIn(Call call) {
     Map<String, String> fields = StreamedJson.strings(call.body(), SIGN_IN_FIELDS);
-    // Two requests without an id must not pass for retries of each other, and share a code.
+
     String requestId = fields.remove("request_id");
+    String proof = fields.get("proof");
+    if (proof != null) {
+      if (fields.size() > 1) {
+        throw Refused.invalid("A proof comes with no user, password, code or key.");
+      }
+      return sso.required().signIn(proof, orRandom(requestId), call.source());
+    }
     String key = fields.get("key");
     if (key == null) {
       return broker
@@ -49,7 +57,7 @@ record CredentialEndpoints(Broker broker) {
               Specs.required(fields.get("user"), "user"),
               Specs.required(fields.get("password"), "password"),
               Specs.required(fields.get("code"), "code"),
-              requestId == null ? UUID.randomUUID().toString() : Specs.requestId(requestId),
+              orRandom(requestId),
               call.source())
           .exceptionallyCompose(
               failure -> {
@@ -62,6 +70,11 @@ record CredentialEndpoints(Broker broker) {
       throw Refused.invalid("Give either a key, or a user with a password and a code.");
     }
     return tellingOfACut(broker.signIns().withKey(key, call.source()), Refusal.BAD_CREDENTIALS);
+  }
+
+  /** Two requests without an id must not pass for retries of each other, and share a code. */
+  private static String orRandom(@Nullable String requestId) {
+    return requestId == null ? UUID.randomUUID().toString() : Specs.requestId(requestId);
   }
 
   private CompletableFuture<MintedToken> mint(Call call) {

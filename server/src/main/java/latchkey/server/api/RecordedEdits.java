@@ -76,7 +76,13 @@ public record RecordedEdits(Keyring keyring, Layout layout, String standInSecret
         if (record.after().isEmpty()) {
           request.withObjectProperty("remove").withArrayProperty(list).add(record.name());
         } else {
-          request.withArrayProperty(list).add(JsonMapper.shared().readTree(record.after()));
+          JsonNode after = JsonMapper.shared().readTree(record.after());
+          if (record.kind() == RecordKind.PRINCIPAL && after instanceof ObjectNode principal) {
+            // The log leaves these out when they are empty, which a request takes for unchanged.
+            principal.withObjectProperty("sso");
+            principal.withObjectProperty("synced");
+          }
+          request.withArrayProperty(list).add(after);
         }
       }
       var specs = new Specs(keyring, layout, 1, view.level());

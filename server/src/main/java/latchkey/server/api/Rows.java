@@ -190,7 +190,9 @@ final class Rows {
   }
 
   private static boolean isEnrolled(Account account) {
-    return account.enrolment().isPresent() || !account.keys().isEmpty();
+    return account.enrolment().isPresent()
+        || account.principal().sso().isPresent()
+        || !account.keys().isEmpty();
   }
 
   private static void add(

@@ -31,7 +31,7 @@ record Shape<T>(RecordKind kind, List<Field<T>> fields) {
   /**
    * Its value is fit for a request's JSON.
    *
-   * @param rare it is a list that a whole record leaves out if it is empty
+   * @param rare it is a list or a map that a whole record leaves out if it is empty
    */
   record Shown<T>(String name, Function<T, ?> value, boolean rare) implements Field<T> {
     Shown(String name, Function<T, ?> value) {
@@ -54,7 +54,7 @@ record Shape<T>(RecordKind kind, List<Field<T>> fields) {
   /** Whether the record lacks a secret or a rare field. */
   boolean isLeftOut(Field<T> field, T record) {
     return !(field instanceof Shown<T> shown && !shown.rare())
-        && field.value().apply(record).equals(List.of());
+        && List.of(List.of(), Map.of()).contains(field.value().apply(record));
   }
 
   /** Its value is only ever compared. It is an empty list if the record has none. */
@@ -73,6 +73,9 @@ record Shape<T>(RecordKind kind, List<Field<T>> fields) {
                       account.principal().adminRights().stream().map(AdminRight::word).toList(),
                   true),
               new Shown<>("invite_groups", account -> account.principal().inviteGroups(), true),
+              new Shown<>("sync_groups", account -> account.principal().syncGroups(), true),
+              new Shown<>("sso", IdentitySpecs::ssoOf, true),
+              new Shown<>("synced", IdentitySpecs::syncedOf, true),
               new Secret<>(
                   "password_hash",
                   account -> account.enrolment().stream().map(Enrolment::passwordHash).toList()),

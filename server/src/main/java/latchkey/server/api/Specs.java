@@ -21,6 +21,7 @@ import latchkey.api.Slugs;
 import latchkey.api.SubjectKind;
 import latchkey.feed.View;
 import latchkey.model.Abbreviations;
+import latchkey.model.Account;
 import latchkey.model.AdminRight;
 import latchkey.model.CodeSecrets;
 import latchkey.model.Device;
@@ -165,7 +166,11 @@ final class Specs {
         : Subject.parse(Subject.Kind.valueOf(kind.name()), name);
   }
 
-  List<Edit> principal(PrincipalSpec spec) {
+  List<Edit> principal(PrincipalSpec spec, Estate estate) {
+    Optional<Principal> stored =
+        Optional.ofNullable(estate.accounts().get(Names.fold(required(spec.name(), "name"))))
+            .map(Account::principal)
+            .filter(it -> it.kind() == choice(Principal.Kind.values(), spec.kind()));
     var principal =
         new Principal(
             required(spec.name(), "name"),
@@ -175,7 +180,13 @@ final class Specs {
             listed(spec.adminRights(), "admin_rights").stream()
                 .map(word -> choice(AdminRight.values(), word, "admin_rights"))
                 .toList(),
-            groups(spec.inviteGroups(), "invite_groups"));
+            groups(spec.inviteGroups(), "invite_groups"),
+            groups(spec.syncGroups(), "sync_groups"),
+            IdentitySpecs.sso(spec.sso(), stored),
+            IdentitySpecs.synced(spec.synced(), stored));
+    if (principal.usesCompanyIdentities()) {
+      IdentitySpecs.requireLevel(level);
+    }
     if (!principal.adminRights().isEmpty() && !Feature.ADMIN_RIGHTS.isOnAt(level)) {
       throw Refused.invalid("'admin_rights' needs feature level 3. Run: latchkey upgrade");
     }

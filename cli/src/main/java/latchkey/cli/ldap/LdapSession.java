@@ -1,0 +1,102 @@
+package latchkey.cli.ldap;
+
+import com.unboundid.ldap.sdk.Entry;
+import com.unboundid.ldap.sdk.ExtendedResult;
+import com.unboundid.ldap.sdk.Filter;
+import com.unboundid.ldap.sdk.LDAPConnection;
+import com.unboundid.ldap.sdk.LDAPConnectionOptions;
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import com.unboundid.ldap.sdk.SearchRequest;
+import com.unboundid.ldap.sdk.SearchResult;
+import com.unboundid.ldap.sdk.SearchResultReference;
+import com.unboundid.ldap.sdk.SearchScope;
+import com.unboundid.ldap.sdk.controls.SimplePagedResultsControl;
+import com.unboundid.ldap.sdk.extensions.StartTLSExtendedRequest;
+import com.unboundid.util.ssl.HostNameSSLSocketVerifier;
+import java.io.IOException;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLSocketFactory;
+import latchkey.config.LdapSyncFile;
+import latchkey.config.SecretFile;
+import latchkey.link.Trust;
+import org.jspecify.annotations.Nullable;
+
+/** One bound connection over TLS. Each read gives all that was asked for, or throws. */
+final class LdapSession implements AutoCloseable {
+  private static final int CONNECT_TIMEOUT_MS = 10_000;
+  private static final int ANSWER_TIMEOUT_MS = 60_000;
+
+  /** OpenLDAP's usual limit, and half of Active Directory's. */
+  private static final int PAGE_SIZE = 500;
+
+  /** Active Directory refers every search of a domain's root to these, which hold no people. */
+  private static final Pattern OWN_PARTITION =
+      Pattern.compile(
+          "(?i)ldaps?://[^/]*/(DC=DomainDnsZones|DC=ForestDnsZones|CN=Configuration),DC=.*");
+
+  private final LDAPConnection connection;
+
+  LdapSession(LdapSyncFile file) throws IOException, LDAPException {
+    String password = SecretFile.read(file.passwordFile());
+    SSLSocketFactory tls = Trust.socketsFor(file.ca());
+    var options = new LDAPConnectionOptions();
+    options.setConnectTimeoutMillis(CONNECT_TIMEOUT_MS);
+    options.setResponseTimeoutMillis(ANSWER_TIMEOUT_MS);
+    options.setUseSynchronousMode(true);
+    options.setSSLSocketVerifier(new HostNameSSLSocketVerifier(true));
+    boolean startsTls = file.url().getScheme().equals("ldap");
+    int port = file.url().getPort() >= 0 ? file.url().getPort() : startsTls ? 389 : 636;
+    connection =
+        new LDAPConnection(
+            startsTls ? SocketFactory.getDefault() : tls, options, file.url().getHost(), port);
+    try {
+      if (startsTls) {
+        ExtendedResult result =
+            connection.processExtendedOperation(new StartTLSExtendedRequest(tls));
+        if (!result.getResultCode().equals(ResultCode.SUCCESS)) {
+          throw new LDAPException(result);
+        }
+      }
+      connection.bind(file.bindDn(), password);
+    } catch (LDAPException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  /** The whole subtree, in pages (RFC 2696). */
+  void search(String base, Filter filter, Consumer<Entry> each, String... attributes)
+      throws LDAPException {
+    var request = new SearchRequest(base, SearchScope.SUB, filter, attributes);
+    request.setControls(new SimplePagedResultsControl(PAGE_SIZE, true));
+    while (true) {
+      SearchResult page = connection.search(request);
+      for (SearchResultReference reference : page.getSearchReferences()) {
+        String url = reference.getReferralURLs()[0];
+        if (!OWN_PARTITION.matcher(url).matches()) {
+          throw new LDAPException(
+              ResultCode.REFERRAL, "part of " + base + " is on another server, " + url);
+        }
+      }
+      page.getSearchEntries().forEach(each);
+      SimplePagedResultsControl paging = SimplePagedResultsControl.get(page);
+      if (paging == null || !paging.moreResultsToReturn()) {
+        return;
+      }
+      request.setControls(new SimplePagedResultsControl(PAGE_SIZE, paging.getCookie(), true));
+    }
+  }
+
+  /** Null if there is no such entry. */
+  @Nullable Entry read(String dn, String... attributes) throws LDAPException {
+    return connection.getEntry(dn, attributes);
+  }
+
+  @Override
+  public void close() {
+    connection.close();
+  }
+}

@@ -1,0 +1,102 @@
+package latchkey.cli.ldap;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.unboundid.ldap.sdk.Attribute;
+import com.unboundid.ldap.sdk.Entry;
+import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.ResultCode;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import latchkey.api.SyncRequest;
+import latchkey.config.LdapSyncFile;
+import latchkey.model.Names;
+import org.jspecify.annotations.Nullable;
+
+/** What a person's entry says, in either kind of directory. */
+record PersonEntry(Entry entry, LdapSyncFile file) {
+  private static final String FLAGS = "userAccountControl";
+  private static final String EXPIRES = "accountExpires";
+  private static final String LOCKED_AT = "pwdAccountLockedTime";
+  private static final String INACTIVE = "nsAccountLock";
+  private static final int DISABLED = 2;
+
+  /**
+   * An admin's lock in OpenLDAP. Any other time is from wrong passwords, which anybody can type.
+   */
+  private static final String FOR_GOOD = "000001010000Z";
+
+  /** {@code accountExpires} counts tenths of microseconds from here. */
+  private static final Instant WINDOWS_EPOCH = Instant.parse("1601-01-01T00:00:00Z");
+
+  private static final long TICKS_PER_S = 10_000_000;
+  private static final int GUID_BYTES = 16;
+
+  static String[] attributesFor(LdapSyncFile file) {
+    return Stream.of(
+            file.idAttribute(),
+            file.nameAttribute(),
+            file.subjectAttribute(),
+            FLAGS,
+            EXPIRES,
+            LOCKED_AT,
+            INACTIVE)
+        .distinct()
+        .toArray(String[]::new);
+  }
+
+  boolean isEnabled(Instant now) throws LDAPException {
+    if (!file.isActiveDirectory()) {
+      return !entry.hasAttributeValue(LOCKED_AT, FOR_GOOD)
+          && !entry.hasAttributeValue(INACTIVE, "true");
+    }
+    Long flags = entry.getAttributeValueAsLong(FLAGS);
+    if (flags == null) {
+      throw lacks(FLAGS);
+    }
+    long expires = requireNonNullElse(entry.getAttributeValueAsLong(EXPIRES), 0L);
+    return (flags & DISABLED) == 0
+        && (expires == 0 || WINDOWS_EPOCH.plusSeconds(expires / TICKS_PER_S).isAfter(now));
+  }
+
+  SyncRequest.Person in(List<String> groups) throws LDAPException {
+    String id = valueOf(file.idAttribute());
+    if (id == null) {
+      throw lacks(file.idAttribute());
+    }
+    return new SyncRequest.Person(
+        id,
+        valueOf(file.nameAttribute()),
+        groups,
+        file.issuer().isPresent() ? valueOf(file.subjectAttribute()) : null);
+  }
+
+  /** Null unless there is exactly one, since values have no order. */
+  private @Nullable String valueOf(String name) {
+    Attribute attribute = entry.getAttribute(name);
+    if (attribute == null || attribute.size() != 1) {
+      return null;
+    }
+    byte[] bytes = attribute.getValueByteArray();
+    return Names.fold(name).endsWith("guid") && bytes.length == GUID_BYTES
+        ? guid(bytes)
+        : attribute.getValue();
+  }
+
+  /** As Windows prints it: the first three fields are stored with their low bytes first. */
+  private static String guid(byte[] bytes) {
+    ByteBuffer in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    long high = ((long) in.getInt() << 32) | ((long) in.getChar() << 16) | in.getChar();
+    return new UUID(high, in.order(ByteOrder.BIG_ENDIAN).getLong()).toString();
+  }
+
+  private LDAPException lacks(String attribute) {
+    return new LDAPException(
+        ResultCode.NO_SUCH_ATTRIBUTE,
+        entry.getDN() + " has no single " + attribute + " that bind_dn may read");
+  }
+}

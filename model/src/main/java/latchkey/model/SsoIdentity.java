@@ -1,0 +1,20 @@
+package latchkey.model;
+
+/** Whom an OpenID provider vouches for. Both parts are compared exactly (OIDC Core §5.7). */
+public record SsoIdentity(String issuer, String subject) {
+  private static final int MAX_LENGTH = 255;
+
+  public SsoIdentity {
+    issuer = checked("An issuer", issuer).intern();
+    checked("A subject", subject);
+  }
+
+  static String checked(String what, String text) {
+    if (text.isEmpty()
+        || text.length() > MAX_LENGTH
+        || text.chars().anyMatch(Character::isISOControl)) {
+      throw Refused.invalid(what + " is one line of 1 to " + MAX_LENGTH + " characters.");
+    }
+    return text;
+  }
+}

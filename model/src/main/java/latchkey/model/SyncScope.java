@@ -1,0 +1,49 @@
+package latchkey.model;
+
+import java.util.Collections;
+import java.util.List;
+
+/** What one job's sync may do. Whatever else its engineers have, an admin gave them. */
+public record SyncScope(Principal job) {
+  public boolean keeps(Principal engineer) {
+    return engineer.synced().filter(it -> it.by().equals(job.name())).isPresent();
+  }
+
+  public boolean gives(String group) {
+    return Collections.binarySearch(job.syncGroups(), group) >= 0;
+  }
+
+  public List<String> groupsFromAnAdmin(Principal engineer) {
+    return engineer.groups().stream().filter(it -> !gives(it)).toList();
+  }
+
+  /**
+   * The sync may not say who signs in as such an engineer, or it would gain what the admin gave.
+   */
+  public boolean hasMoreThanItGives(Principal engineer) {
+    return engineer.isPrivileged() || !groupsFromAnAdmin(engineer).isEmpty();
+  }
+
+  boolean allows(Edit edit, Estate estate) {
+    return switch (edit) {
+      case Edit.RemovePrincipal(String name) -> {
+        Account old = estate.accounts().get(name);
+        yield old == null || keeps(old.principal());
+      }
+      case Edit.PutPrincipal(Principal engineer) -> {
+        Account old = estate.accounts().get(engineer.name());
+        yield keeps(engineer)
+            && (old == null || keeps(old.principal()))
+            && (!hasMoreThanItGives(engineer)
+                || (old != null && onlyRetains(old.principal(), engineer)));
+      }
+      default -> false;
+    };
+  }
+
+  private boolean onlyRetains(Principal old, Principal engineer) {
+    return engineer.equals(old.with(engineer.groups(), engineer.sso(), engineer.synced()))
+        && old.groups().containsAll(groupsFromAnAdmin(engineer))
+        && (engineer.sso().isEmpty() || engineer.sso().equals(old.sso()));
+  }
+}

@@ -1,0 +1,326 @@
+package latchkey.server.api;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import latchkey.api.Diff;
+import latchkey.api.RecordKind;
+import latchkey.api.SyncRequest;
+import latchkey.directory.Footprint;
+import latchkey.model.Account;
+import latchkey.model.AdminRight;
+import latchkey.model.Edit;
+import latchkey.model.Estate;
+import latchkey.model.EstateEditor;
+import latchkey.model.Inviter;
+import latchkey.model.Names;
+import latchkey.model.Principal;
+import latchkey.model.Refused;
+import latchkey.model.SsoIdentity;
+import latchkey.model.Subject;
+import latchkey.model.SyncScope;
+import latchkey.model.Synced;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The edits that bring one job's engineers in step with a whole list of people.
+ *
+ * <p>A person who does not fit gets a warning and no more access, but never holds up the leavers.
+ */
+final class SyncPlan {
+  /** One of the list, checked. The name is empty if no principal could have it. */
+  private record Person(
+      Synced synced, String name, List<String> groups, Optional<SsoIdentity> sso) {}
+
+  private final Estate before;
+  private final SyncScope scope;
+  private final Predicate<String> mayBeLocked;
+  private final List<Edit> edits = new ArrayList<>();
+  private final Set<String> named = new LinkedHashSet<>();
+  private final Map<String, List<String>> warnings = new LinkedHashMap<>();
+
+  /** The names of leavers whose records go. */
+  private final Set<String> vacated = new HashSet<>();
+
+  private final Map<SsoIdentity, String> holders = new HashMap<>();
+
+  /** The names and identities that several people of the list have. */
+  private final Set<Object> contested = new HashSet<>();
+
+  private final List<String> revoked;
+  private final Differences differences;
+
+  /** {@code mayBeLocked} is true of every name while a region's local locks are unknown. */
+  SyncPlan(SyncRequest request, Estate before, Predicate<String> mayBeLocked) {
+    this.before = before;
+    this.mayBeLocked = mayBeLocked;
+    scope = scopeOf(Names.principal(Specs.required(request.job(), "job")));
+    Map<Person, Optional<Principal>> people = match(peopleIn(request));
+    List<Principal> all = before.accounts().values().map(Account::principal).toList();
+    all.forEach(it -> it.sso().ifPresent(identity -> holders.put(identity, it.name())));
+    List<Principal> kept = all.stream().filter(scope::keeps).toList();
+    Set<String> staying =
+        people.values().stream()
+            .flatMap(Optional::stream)
+            .map(Principal::name)
+            .collect(Collectors.toSet());
+    List<Principal> leavers =
+        kept.stream()
+            .filter(it -> !staying.contains(it.name()))
+            .sorted(Comparator.comparing(Principal::name))
+            .toList();
+    checkRemovals(request, (int) leavers.stream().filter(it -> !isBare(it)).count(), kept.size());
+    leavers.forEach(this::remove);
+    people.forEach(
+        (person, old) -> old.ifPresentOrElse(it -> update(person, it), () -> add(person)));
+
+    var editor = new EstateEditor(before);
+    edits.forEach(editor::apply);
+    differences =
+        new Differences(
+            before, editor.done(), kind -> kind == RecordKind.PRINCIPAL ? named : Set.of());
+    revoked = editor.ended().stream().map(Subject::id).distinct().toList();
+  }
+
+  List<Edit> edits() {
+    return edits;
+  }
+
+  Footprint footprint() {
+    return new Footprint(List.of(Footprint.Named.many(Footprint.Kind.PRINCIPAL)));
+  }
+
+  Diff diff() {
+    var all = new ArrayList<String>();
+    warnings.forEach((what, names) -> SecretWarnings.warning(what, names).forEach(all::add));
+    return differences.diff(all, revoked);
+  }
+
+  Iterator<List<String>> auditRecords() {
+    return differences.auditRecords();
+  }
+
+  private SyncScope scopeOf(String name) {
+    Account job = before.accounts().get(name);
+    if (job == null || !job.principal().adminRights().contains(AdminRight.SYNC)) {
+      throw Refused.invalid("There is no job " + name + " with the admin right sync.");
+    }
+    return new SyncScope(job.principal());
+  }
+
+  private List<Person> peopleIn(SyncRequest request) {
+    var people = new ArrayList<Person>();
+    var seen = new HashSet<Object>();
+    var flaws = new Flaws();
+    flaws.each(
+        "/people",
+        Specs.required(request.people(), "people"),
+        (given, _) -> {
+          Person person = personOf(given, request.issuer());
+          if (person.synced().id().isEmpty() || !seen.add(person.synced())) {
+            throw Refused.invalid("Each person needs an 'id' of their own.");
+          }
+          Stream.concat(Stream.of(person.name()), person.sso().stream())
+              .filter(it -> !seen.add(it))
+              .forEach(contested::add);
+          people.add(person);
+        });
+    flaws.rejectIfAny();
+    return people;
+  }
+
+  private Person personOf(SyncRequest.Person given, @Nullable String issuer) {
+    List<String> groups =
+        Specs.listed(Specs.required(given.groups(), "groups"), "groups").stream()
+            .map(it -> Names.label("group", it))
+            .distinct()
+            .toList();
+    for (String group : groups) {
+      if (!scope.gives(group)) {
+        throw Refused.invalid(
+            "The group %s is not among the sync_groups of %s."
+                .formatted(group, scope.job().name()));
+      }
+    }
+    String name;
+    try {
+      name = Names.principal(requireNonNullElse(given.name(), ""));
+    } catch (Refused _) {
+      name = "";
+    }
+    return new Person(
+        new Synced(scope.job().name(), Specs.required(given.id(), "id")),
+        name,
+        groups,
+        Optional.ofNullable(given.subject())
+            .map(it -> new SsoIdentity(Specs.required(issuer, "issuer"), it)));
+  }
+
+  /** A record is found by its id, or by its name if an admin has just handed it over. */
+  private Map<Person, Optional<Principal>> match(List<Person> people) {
+    var byId = new HashMap<Synced, Principal>();
+    var handedOver = new HashMap<String, Principal>();
+    before
+        .accounts()
+        .values()
+        .map(Account::principal)
+        .filter(scope::keeps)
+        .forEach(
+            it -> {
+              Synced synced = it.synced().orElseThrow();
+              if (synced.id().isEmpty()) {
+                handedOver.put(it.name(), it);
+              } else {
+                byId.put(synced, it);
+              }
+            });
+    handedOver.keySet().removeIf(contested::contains);
+    var matched = new LinkedHashMap<Person, Optional<Principal>>();
+    people.forEach(
+        it ->
+            matched.put(
+                it,
+                Optional.ofNullable(byId.get(it.synced()))
+                    .or(() -> Optional.ofNullable(handedOver.get(it.name())))));
+    return matched;
+  }
+
+  /** A directory that hides people from its reader reports no error. */
+  private void checkRemovals(SyncRequest request, int leaving, int kept) {
+    boolean isMuch =
+        ChangePlan.isMuch(leaving, kept) || (leaving > 0 && request.people().isEmpty());
+    if (isMuch && !Boolean.TRUE.equals(request.confirmRemovals())) {
+      String count = "%d of the %d".formatted(leaving, kept);
+      if (!request.dryRun()) {
+        throw Refused.invalid(
+            "The sync would remove "
+                + count
+                + " engineers that it keeps. If they have left, add --confirm-removals (in the API, confirm_removals). Nothing was changed.");
+      }
+      warn("So many leave that the sync needs --confirm-removals", count);
+    }
+  }
+
+  /**
+   * A lock is on a name, so a locked leaver's bare record stays, lest they return under another.
+   */
+  private void remove(Principal leaver) {
+    leaver.sso().ifPresent(holders::remove);
+    named.add(leaver.name());
+    if (!mayBeLocked.test(leaver.name())) {
+      edits.add(new Edit.RemovePrincipal(leaver.name()));
+      vacated.add(leaver.name());
+    } else if (!isBare(leaver)) {
+      edits.add(new Edit.RemovePrincipal(leaver.name()));
+      edits.add(new Edit.PutPrincipal(bare(leaver.name(), leaver.synced())));
+    }
+  }
+
+  private void add(Person person) {
+    if (isFree(person.name())) {
+      Principal bare = bare(person.name(), Optional.of(person.synced()));
+      named.add(person.name());
+      edits.add(
+          new Edit.PutPrincipal(filled(person, new Account(bare, Optional.empty(), List.of()))));
+    } else {
+      warn(
+          "People who are left out, because their names are taken or not valid",
+          person.name().isEmpty() ? person.synced().id() : person.name());
+    }
+  }
+
+  private void update(Person person, Principal old) {
+    named.add(old.name());
+    if (!person.name().equals(old.name())) {
+      if (isFree(person.name()) && !mayBeLocked.test(old.name())) {
+        edits.add(new Edit.RemovePrincipal(old.name()));
+        old.sso().ifPresent(holders::remove);
+        add(person);
+        return;
+      }
+      warn(
+          "Engineers who keep their old names, because they may be locked, or the new ones are taken or not valid",
+          old.name());
+    }
+    Principal next = filled(person, requireNonNull(before.accounts().get(old.name())));
+    if (!next.equals(old)) {
+      edits.add(new Edit.PutPrincipal(next));
+    }
+  }
+
+  private Principal filled(Person person, Account account) {
+    Principal old = account.principal();
+    Optional<SsoIdentity> sso = identityOf(person, old);
+    List<String> groups =
+        Stream.concat(scope.groupsFromAnAdmin(old).stream(), person.groups().stream()).toList();
+    try {
+      Principal next = old.with(groups, sso, Optional.of(person.synced()));
+      if (!next.equals(old)) {
+        Inviter.checkNoGain(account, next, before);
+      }
+      return next;
+    } catch (Refused _) {
+      warn(
+          "Engineers who get no new group, because they would have over "
+              + Names.MAX_GROUPS
+              + ", or more than the help desk that invited them may give",
+          old.name());
+      return old.with(
+          groups.stream().filter(old.groups()::contains).toList(),
+          sso,
+          Optional.of(person.synced()));
+    }
+  }
+
+  private Optional<SsoIdentity> identityOf(Person person, Principal old) {
+    SsoIdentity wanted = person.sso().orElse(null);
+    if (wanted == null || person.sso().equals(old.sso())) {
+      return old.sso();
+    }
+    if (scope.hasMoreThanItGives(old)) {
+      warn(
+          "Engineers whose 'sso' only an admin may set, because they have rights or groups from one",
+          old.name());
+    } else if (contested.contains(wanted) || holders.containsKey(wanted)) {
+      warn("Engineers who get no 'sso', because somebody else has their subject", old.name());
+    } else {
+      return person.sso();
+    }
+    return Optional.empty();
+  }
+
+  private boolean isFree(String name) {
+    return !name.isEmpty()
+        && !contested.contains(name)
+        && (before.accounts().get(name) == null || vacated.contains(name));
+  }
+
+  private boolean isBare(Principal engineer) {
+    return new Account(bare(engineer.name(), engineer.synced()), Optional.empty(), List.of())
+        .equals(before.accounts().get(engineer.name()));
+  }
+
+  /** Nobody can sign in as it. */
+  private static Principal bare(String name, Optional<Synced> synced) {
+    return new Principal(name, Principal.Kind.ENGINEER, List.of(), false)
+        .with(List.of(), Optional.empty(), synced);
+  }
+
+  private void warn(String what, String name) {
+    warnings.computeIfAbsent(what, _ -> new ArrayList<>()).add(name);
+  }
+}

@@ -1,0 +1,254 @@
+package latchkey.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import latchkey.api.Diff;
+import latchkey.api.SyncRequest;
+import latchkey.model.AdminRight;
+import latchkey.model.Authority;
+import latchkey.model.Edit;
+import latchkey.model.Estate;
+import latchkey.model.EstateEditor;
+import latchkey.model.Marks;
+import latchkey.model.Principal;
+import latchkey.model.SsoIdentity;
+import latchkey.model.Synced;
+import latchkey.server.api.http.Rejection;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A sync follows the list of people, and gains its job nothing that an admin did not give it. */
+class SyncPlanTest {
+  private static final String JOB = "ldap";
+  private static final String ISSUER = "https://sso.example";
+
+  private final Set<String> locked = new HashSet<>();
+  private Estate estate = Estate.EMPTY;
+
+  @BeforeEach
+  void addTheJobAndALocalAdmin() {
+    edit(
+        new Edit.PutPrincipal(
+            new Principal(
+                JOB,
+                Principal.Kind.JOB,
+                List.of(),
+                false,
+                List.of(AdminRight.SYNC),
+                List.of(),
+                List.of("noc", "field"),
+                Optional.empty(),
+                Optional.empty())),
+        new Edit.PutPrincipal(new Principal("root", Principal.Kind.ENGINEER, List.of(), true)));
+  }
+
+  @Test
+  void peopleComeChangeGroupsAndLeave() {
+    assertThat(sync(person("1", "Alice", "noc"), person("2", "bob", "noc")).added()).isEqualTo(2);
+
+    Diff diff = sync(person("1", "alice", "field"));
+
+    assertThat(diff.revoked()).containsExactly("principal:bob");
+    assertThat(stored("alice").groups()).containsExactly("field");
+    assertThat(stored("alice").sso()).contains(new SsoIdentity(ISSUER, "1"));
+    assertThat(names()).containsOnly(JOB, "root", "alice");
+    assertThat(sync(person("1", "alice", "field")).entries()).isEmpty();
+  }
+
+  @Test
+  void misfitsTakeOverNobodyAndHoldUpNoLeaver() {
+    sync(person("1", "alice", "noc"), person("2", "bob", "noc"));
+    Principal root = stored("root");
+
+    Diff diff =
+        sync(
+            person("1", "alice", "noc"),
+            person("3", "root", "noc"),
+            person("4", "ALICE", "noc"),
+            person("5", "Zoë B", "noc"),
+            person("6", null, "noc"));
+
+    assertThat(names()).containsOnly(JOB, "root", "alice");
+    assertThat(stored("root")).isEqualTo(root);
+    assertThat(stored("alice").synced()).contains(new Synced(JOB, "1"));
+    assertThat(diff.warnings()).singleElement().asString().contains("root", "alice", "5", "6");
+  }
+
+  @Test
+  void aReusedNameInheritsNothing() {
+    sync(person("1", "alice", "noc"));
+    promote("alice");
+
+    assertThat(sync(person("2", "alice", "field")).revoked()).containsExactly("principal:alice");
+    assertThat(stored("alice").admin()).isFalse();
+    assertThat(stored("alice").groups()).containsExactly("field");
+  }
+
+  @Test
+  void neitherARenameNorLeavingAndReturningEscapesALock() {
+    sync(person("1", "alice", "noc"), person("2", "bob", "noc"));
+    locked.add("alice");
+
+    sync(person("1", "alicia", "field"), person("2", "robert", "noc"));
+    assertThat(names()).containsOnly(JOB, "root", "alice", "robert");
+    assertThat(sync(person("2", "robert", "noc")).revoked()).containsExactly("principal:alice");
+    assertThat(stored("alice").sso()).isEmpty();
+    assertThat(stored("alice").groups()).isEmpty();
+    sync(person("1", "alicia", "noc"));
+    assertThat(names()).containsOnly(JOB, "root", "alice");
+
+    locked.clear();
+    sync(person("1", "alicia", "noc"));
+    assertThat(names()).containsOnly(JOB, "root", "alicia");
+  }
+
+  @Test
+  void whatAnAdminGaveStaysButGoesToNoOtherSubject() {
+    sync(person("1", "alice", "noc"));
+    promote("alice");
+    sync(person("1", "alice", "field"));
+    assertThat(stored("alice").groups()).containsExactly("core", "field");
+    assertThat(stored("alice").admin()).isTrue();
+
+    for (int run = 0; run < 2; run++) {
+      sync(new SyncRequest.Person("1", "alice", List.of("field"), "mallory"));
+      assertThat(stored("alice").sso()).isEmpty();
+    }
+  }
+
+  @Test
+  void anEngineerThatAnAdminHandedOverIsFoundByName() {
+    edit(
+        new Edit.PutPrincipal(
+            new Principal("alice", Principal.Kind.ENGINEER, List.of(), false)
+                .with(List.of("noc"), Optional.empty(), Optional.of(new Synced(JOB, "")))));
+
+    assertThat(sync(person("1", "alice", "noc")).revoked()).isNull();
+    assertThat(stored("alice").synced()).contains(new Synced(JOB, "1"));
+  }
+
+  @Test
+  void anEmptyOrShortListOrAForeignGroupChangesNothing() {
+    sync(person("0", "p0", "noc"));
+    assertThatThrownBy(this::sync).hasMessageContaining("--confirm-removals");
+    var all =
+        IntStream.range(0, 100)
+            .mapToObj(n -> person("" + n, "p" + n, "noc"))
+            .toArray(SyncRequest.Person[]::new);
+    sync(all);
+
+    assertThatThrownBy(() -> sync(Arrays.copyOf(all, 89))).hasMessageContaining("11 of the 100");
+    assertThatThrownBy(() -> sync(person("0", "p0", "core"))).isInstanceOf(Rejection.class);
+    assertThat(sync(Arrays.copyOf(all, 90)).removed()).isEqualTo(10);
+  }
+
+  @Test
+  void theDirectoryItselfRefusesWhatIsBeyondTheRight() {
+    sync(person("1", "alice", "noc"));
+    Principal alice = stored("alice");
+    for (Edit edit :
+        List.of(
+            new Edit.RemovePrincipal("root"),
+            new Edit.RemoveDevice("r1"),
+            new Edit.PutKeys(JOB, List.of()),
+            new Edit.PutPrincipal(promoted(alice)),
+            new Edit.PutPrincipal(alice.with(List.of("core"), alice.sso(), alice.synced())),
+            new Edit.PutPrincipal(alice.with(List.of(), alice.sso(), Optional.empty())),
+            new Edit.PutPrincipal(
+                stored("root").with(List.of(), Optional.empty(), alice.synced())))) {
+      assertThatThrownBy(() -> Authority.of(estate, JOB).checkMayEdit(Stream.of(edit), Marks.NONE))
+          .as("%s", edit)
+          .hasMessageStartingWith("Only an admin");
+    }
+  }
+
+  @Test
+  void anyListFitsTheRightAndLeavesNoLeaverAWayIn() {
+    var random = new SplittableRandom(1);
+    for (int round = 0; round < 3000; round++) {
+      var people =
+          IntStream.range(0, 6)
+              .filter(n -> n == 0 || random.nextInt(4) > 0)
+              .mapToObj(
+                  n ->
+                      new SyncRequest.Person(
+                          "" + n,
+                          "p" + (random.nextInt(3) > 0 ? n : random.nextInt(8)),
+                          List.of(random.nextBoolean() ? "noc" : "field"),
+                          random.nextInt(9) == 0
+                              ? null
+                              : "s" + (random.nextInt(4) > 0 ? n : random.nextInt(8))))
+              .toList();
+      locked.clear();
+      locked.add("p" + random.nextInt(8));
+      sync(people.toArray(SyncRequest.Person[]::new));
+
+      for (String name : names()) {
+        Principal it = stored(name);
+        if (it.synced().isEmpty()) {
+          continue;
+        }
+        var own =
+            people.stream().filter(person -> person.id().equals(it.synced().get().id())).findAny();
+        if (own.isEmpty()) {
+          assertThat(it.sso()).isEmpty();
+          assertThat(it.groups()).isEmpty();
+        } else {
+          assertThat(it.groups())
+              .filteredOn(group -> !group.equals("core"))
+              .isEqualTo(own.get().groups());
+          if (random.nextInt(20) == 0) {
+            promote(name);
+          }
+        }
+      }
+    }
+  }
+
+  private void promote(String name) {
+    edit(new Edit.PutPrincipal(promoted(stored(name))));
+  }
+
+  private static Principal promoted(Principal old) {
+    return new Principal(old.name(), old.kind(), List.of(), true)
+        .with(List.of("core", "noc"), old.sso(), old.synced());
+  }
+
+  private Diff sync(SyncRequest.Person... people) {
+    var plan =
+        new SyncPlan(
+            new SyncRequest("id", false, JOB, ISSUER, List.of(people), null),
+            estate,
+            locked::contains);
+    Authority.of(estate, JOB).checkMayEdit(plan.edits().stream(), Marks.NONE);
+    edit(plan.edits().toArray(Edit[]::new));
+    return plan.diff();
+  }
+
+  private void edit(Edit... edits) {
+    var editor = new EstateEditor(estate);
+    List.of(edits).forEach(editor::apply);
+    estate = editor.done();
+  }
+
+  private static SyncRequest.Person person(String id, String name, String group) {
+    return new SyncRequest.Person(id, name, List.of(group), id);
+  }
+
+  private Principal stored(String name) {
+    return estate.accounts().get(name).principal();
+  }
+
+  private List<String> names() {
+    return estate.accounts().values().map(it -> it.principal().name()).toList();
+  }
+}

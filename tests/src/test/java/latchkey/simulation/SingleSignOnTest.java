@@ -1,0 +1,140 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.BAD_CREDENTIALS;
+import static latchkey.simulation.world.Outcome.CONFLICT;
+import static latchkey.simulation.world.Outcome.LOCKED;
+import static latchkey.simulation.world.Outcome.NO_MAJORITY;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.REVOKED;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Outcome.SIGNED_IN;
+import static latchkey.simulation.world.Outcome.SIGN_IN_EXPIRED;
+import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import latchkey.model.Edit;
+import latchkey.model.Principal;
+import latchkey.model.SsoIdentity;
+import latchkey.model.Subject;
+import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.Recovery;
+import latchkey.simulation.world.Server;
+import latchkey.simulation.world.SignOn;
+import latchkey.simulation.world.World;
+import org.junit.jupiter.api.Test;
+
+/** A proof signs in once, like a code (P3, P4), and only as the engineer who has its identity. */
+class SingleSignOnTest {
+  private static final String ERIN = "erin";
+
+  @InWorlds
+  void aProofRacedAtEveryServerSignsInOnceAndItsRetryGetsTheSame(long seed) {
+    World world = withErin(seed);
+    var begun = SignOn.beginAt(world.region(WEST).server()).awaitYes();
+    var signOn = SignOn.provenAt(world.region(EAST).server(), begun, "e-1");
+    List<Server> servers = world.servers();
+
+    var race =
+        IntStream.range(0, servers.size())
+            .mapToObj(n -> signOn.spendAt(servers.get(n), "request " + n))
+            .toList();
+
+    var outcomes = race.stream().map(Attempt::await).toList();
+    assertThat(outcomes).containsOnlyOnce(SIGNED_IN).containsOnly(SIGNED_IN, BAD_CREDENTIALS);
+    int winner = outcomes.indexOf(SIGNED_IN);
+    assertThat(signOn.spendAt(servers.getLast(), "request " + winner).awaitYes())
+        .isEqualTo(race.get(winner).value());
+    world.directory().forEach(member -> member.restart());
+    world.runFor(ofMinutes(3));
+    assertThat(
+            SignOn.provenAt(servers.getFirst(), begun, "e-1")
+                .spendAt(servers.getFirst(), "later")
+                .await())
+        .isEqualTo(BAD_CREDENTIALS);
+  }
+
+  @InWorlds
+  void aCutRegionSignsNobodyOnAndSpendsNothing(long seed) {
+    World world = withErin(seed);
+    Server west = world.region(WEST).server();
+    var signOn = SignOn.provenAt(west, "e-1");
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(15));
+
+    assertThat(SignOn.beginAt(west).await()).isEqualTo(NO_MAJORITY);
+    assertThat(signOn.spendAt(west, "first").await()).isEqualTo(NO_MAJORITY);
+    assertThat(signOn.spendAt(world.region(EAST).server(), "second").await()).isEqualTo(SIGNED_IN);
+  }
+
+  @Test
+  void aProofEndsWithTimeARevocationOrALockAndANameProvesNothing() {
+    World world = withErin(1);
+    var west = world.region(WEST);
+    assertThat(SignOn.provenAt(west.server(), ERIN).spendAt(west.server(), "a").await())
+        .isEqualTo(BAD_CREDENTIALS);
+
+    var old = SignOn.provenAt(west.server(), "e-1");
+    world.runFor(ofMinutes(10));
+    assertThat(old.spendAt(west.server(), "b").await()).isEqualTo(BAD_CREDENTIALS);
+
+    var held = SignOn.provenAt(west.server(), "e-1");
+    west.revoke(ERIN);
+    assertThat(held.spendAt(west.server(), "c").await()).isEqualTo(REVOKED);
+
+    west.lock(Subject.principal(ERIN));
+    assertThat(SignOn.provenAt(west.server(), "e-1").spendAt(west.server(), "d").await())
+        .isEqualTo(LOCKED);
+  }
+
+  @InWorlds
+  void aRestoreThatForgetsASpentProofDoesNotReviveIt(long seed) {
+    World world = withErin(seed);
+    Server west = world.region(WEST).server();
+    var recovery = new Recovery(west);
+    var backup = recovery.backUp();
+    var signOn = SignOn.provenAt(west, "e-1");
+    signOn.spendAt(west, "first").awaitYes();
+
+    world.directory().forEach(member -> member.wipe());
+    recovery.restore(backup, world.directory());
+    world.runFor(ofSeconds(30));
+
+    assertThat(signOn.spendAt(west, "second").await()).isIn(REVOKED, SIGN_IN_EXPIRED);
+    assertThat(SignOn.provenAt(west, "e-1").spendAt(west, "third").await()).isEqualTo(SIGNED_IN);
+  }
+
+  @InWorlds
+  void anotherIdentityEndsTheShellsOfTheFirst(long seed) {
+    World world = withErin(seed);
+    var west = world.region(WEST);
+    var shell =
+        west.logIn(
+            SignOn.provenAt(west.server(), "e-1").spendAt(west.server(), "a").awaitYes(), ROUTER);
+    assertThat(west.run(shell, "show version")).isEqualTo(PERMITTED);
+
+    assertThat(west.apply(engineer("frank", "e-1"))).isEqualTo(CONFLICT);
+    assertThat(west.apply(engineer(ERIN, "e-2"))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    assertThat(west.run(shell, "show version")).isEqualTo(REVOKED);
+  }
+
+  private static World withErin(long seed) {
+    var world = World.threeRegions(seed);
+    assertThat(world.region(WEST).apply(engineer(ERIN, "e-1"))).isEqualTo(SAVED);
+    return world;
+  }
+
+  private static Edit engineer(String name, String subject) {
+    return new Edit.PutPrincipal(
+        new Principal(name, Principal.Kind.ENGINEER, List.of(), false)
+            .with(
+                List.of(), Optional.of(new SsoIdentity(SignOn.ISSUER, subject)), Optional.empty()));
+  }
+}
