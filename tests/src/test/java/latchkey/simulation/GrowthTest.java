@@ -490,6 +490,9 @@ class GrowthTest {
     world.directory().get(WEST.number()).kill();
     world.servers(WEST).forEach(Node::kill);
     world.servers(WEST).forEach(server -> server.snapshots().files.clear());
+    // Any other shard would show the witness what it lacks.
+    List<Node> others = world.nodes(WEST).stream().filter(it -> !sender.contains(it)).toList();
+    others.forEach(Node::kill);
     restore(world, sender);
     sender.forEach(Node::start);
     world.servers(WEST).forEach(Node::start);
@@ -498,7 +501,7 @@ class GrowthTest {
     List<Shell> shells = left.stream().map(it -> west.logIn(job, it)).toList();
 
     world.heal();
-    world.directory().forEach(Node::start);
+    others.forEach(Node::start);
     return shells;
   }
 
