@@ -10,8 +10,10 @@ import latchkey.consensus.CommittedLevel;
 import latchkey.consensus.Done;
 import latchkey.consensus.GroupClient;
 import latchkey.consensus.MemberStatus;
+import latchkey.consensus.PageCalls;
 import latchkey.consensus.Surroundings;
 import latchkey.feed.Fetched;
+import latchkey.feed.Mirror;
 import latchkey.feed.Page;
 import latchkey.feed.View;
 import latchkey.feed.Want;
@@ -35,18 +37,20 @@ public final class DirectoryClient {
   private static final long DECISION_TIMEOUT_MS = 5000;
   private static final long DENIALS_TIMEOUT_MS = 30_000;
   private static final long ANSWER_TIMEOUT_MS = 1500;
-  private static final long PAGE_TIMEOUT_MS = 5000;
+  private static final long NOTICES_TIMEOUT_MS = 10_000;
 
   /** The news of a commit reaches this region's member with the leader's reply, if it is well. */
   private static final long NEAR_PATIENCE_MS = 100;
 
   private final GroupClient<DirectoryRequest> group;
+  private final PageCalls<DirectoryRequest> pages;
   private final CommittedLevel level;
   private final String nearMember;
 
   public DirectoryClient(Surroundings around) {
     List<String> members = around.layout().directoryMembers();
     group = new GroupClient<>(around, members, DirectoryRequest.CODEC, Refusal.UNKNOWN_OUTCOME);
+    pages = new PageCalls<>(group);
     level = around.level();
     nearMember = Layout.directoryMember(around.self().region());
   }
@@ -86,8 +90,16 @@ public final class DirectoryClient {
   }
 
   public CompletableFuture<Page> fetch(String member, Want want) {
+    return pages.fetch(member, new DirectoryRequest.Fetch(want));
+  }
+
+  /** The next notices for this mirror. They take the live lane, to pass the pages that are out. */
+  public CompletableFuture<Page> lookAhead(String member, Mirror mirror) {
+    var request =
+        new DirectoryRequest.LookAhead(
+            mirror.known(), mirror.knownChain(), !mirror.outlook().isEmpty());
     return group
-        .ask(member, new DirectoryRequest.Fetch(want), Fetched.class, Lane.BULK, PAGE_TIMEOUT_MS)
+        .ask(member, request, Fetched.class, Lane.LIVE, NOTICES_TIMEOUT_MS)
         .thenApply(Fetched::page);
   }
 

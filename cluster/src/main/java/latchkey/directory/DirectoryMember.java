@@ -16,6 +16,7 @@ import latchkey.consensus.Replica;
 import latchkey.consensus.ReplicatedLog;
 import latchkey.consensus.Surroundings;
 import latchkey.feed.Fetched;
+import latchkey.feed.Notices;
 import latchkey.feed.Publisher;
 import latchkey.feed.Want;
 import latchkey.link.Identity;
@@ -50,6 +51,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   private final GroupClient<DirectoryRequest> group;
   private final List<String> peers;
   private final Publisher publisher;
+  private final Notices notices = Notices.of(state.mirror());
   private final NamesUpgrade upgrade;
   private final Gate progress;
   private final AdminRescue rescue;
@@ -143,7 +145,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   public boolean allows(Identity caller, DirectoryRequest request) {
     return switch (request) {
       case DirectoryRequest.AwaitIndex _ -> caller.kind() != Identity.Kind.SERVER || isNear(caller);
-      case DirectoryRequest.Fetch _, DirectoryRequest.AskAPeer _ ->
+      case DirectoryRequest.Fetch _, DirectoryRequest.AskAPeer _, DirectoryRequest.LookAhead _ ->
           caller.kind() == Identity.Kind.STORE;
       case DirectoryRequest.FindRestore _, DirectoryRequest.Deny _ -> isWitness(caller);
       case DirectoryRequest.CheckMajority _ ->
@@ -177,6 +179,8 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       case DirectoryRequest.Fetch _ when !state.isFounded() || state.needsSalt() ->
           failedFuture(new Refused(Refusal.NO_MAJORITY));
       case DirectoryRequest.Fetch(Want want) -> completedFuture(new Fetched(publisher.page(want)));
+      case DirectoryRequest.LookAhead(long after, long chain, boolean begun) ->
+          completedFuture(new Fetched(notices.after(after, chain, begun)));
       case DirectoryRequest.NoteShard note -> completedFuture(noteShard(note));
       case DirectoryRequest.AskAPeer() ->
           firstPeerToApply(0, 0, Refusal.NO_MAJORITY).thenCompose(this::onceAppliedHere);
@@ -221,7 +225,8 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
 
   @Override
   public boolean asksOnlyForFacts(DirectoryRequest request) {
-    return request instanceof DirectoryRequest.Fetch;
+    return request instanceof DirectoryRequest.Fetch
+        || request instanceof DirectoryRequest.LookAhead;
   }
 
   @Override

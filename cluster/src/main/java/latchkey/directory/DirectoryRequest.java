@@ -114,4 +114,8 @@ sealed interface DirectoryRequest {
    */
   @Since(5)
   record Upgrade(Raise raise, long basis, List<Subject> retired) implements DirectoryRequest {}
+
+  /** Gives {@link Fetched}. See {@link latchkey.feed.Notices#after}. */
+  @Since(5)
+  record LookAhead(long after, long chain, boolean begun) implements DirectoryRequest {}
 }

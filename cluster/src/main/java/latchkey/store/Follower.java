@@ -104,7 +104,9 @@ public final class Follower {
                 around.loop().schedule(RETRY_WHEN_DIVERGED_MS, this::poll);
                 return;
               }
-              keep(new Answered(renewal, sentAtMs, locks));
+              if (renewal.ahead().filter(it -> it.reach() > mirror.known()).isEmpty()) {
+                keep(new Answered(renewal, sentAtMs, locks));
+              }
               renewAsFarAsMet();
               if (mirror.index() < renewal.markIndex() && renewal.news().deltas().isEmpty()) {
                 images.fetchUpTo(renewal.markIndex()).thenRun(this::poll);
@@ -120,7 +122,13 @@ public final class Follower {
   private StoreRequest attempt() {
     sentAtMs = around.loop().monotonicMs();
     return new StoreRequest.Poll(
-        mirror.index(), owner.isPatient(), owner.standing(), owner.strain(), caughtUp, locksHeard);
+        mirror.index(),
+        owner.isPatient(),
+        owner.standing(),
+        owner.strain(),
+        caughtUp,
+        locksHeard,
+        mirror.known());
   }
 
   private CompletableFuture<?> accept(Page page) {
@@ -155,8 +163,12 @@ public final class Follower {
               owner.heardOf(locks);
               locksHeard = LocalLocks.fingerprintOf(list.locks());
             });
-    return renewal.news().deltas().isEmpty()
-        ? completedFuture(Done.DONE)
-        : owner.accept(renewal.news());
+    CompletableFuture<?> taken =
+        renewal.news().deltas().isEmpty()
+            ? completedFuture(Done.DONE)
+            : owner.accept(renewal.news());
+    return renewal.ahead().isEmpty()
+        ? taken
+        : taken.thenCompose(_ -> owner.accept(renewal.ahead().get()));
   }
 }

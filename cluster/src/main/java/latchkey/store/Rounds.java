@@ -104,6 +104,7 @@ final class Rounds {
   private final StoreClient own;
   private final List<String> peers;
   private final Download download;
+  private final LookAhead lookAhead;
   private final Divergence divergence;
   private final HealthLog health;
 
@@ -174,6 +175,9 @@ final class Rounds {
             new EraCrossing(mirror, directory, this::pageFrom),
             page -> replica.submit(new StoreCommand.Accept(page)),
             localMember);
+    lookAhead =
+        new LookAhead(
+            loop, mirror, directory, page -> replica.submit(new StoreCommand.Accept(page)));
   }
 
   private CompletableFuture<Page> fromTheDirectory(String member, Want want) {
@@ -297,6 +301,9 @@ final class Rounds {
   }
 
   private void offer(String source, long index) {
+    if (directory.members().contains(source)) {
+      lookAhead.offer(source, index);
+    }
     if (unbacked.getOrDefault(source, Long.MIN_VALUE) <= loop.monotonicMs() - UNBACKED_MS
         || index <= agreedIndex
         || misses >= MISSES_FOR_A_CUT) {
@@ -312,9 +319,9 @@ final class Rounds {
 
   /** However late an answer is, it shows that these marks can be had. */
   private void learnOf(long index) {
-    if (index > mirror.index()) {
+    if (index > mirror.known()) {
       missesSinceOwedWasNamed = 0;
-      if (owedIndex <= mirror.index()) {
+      if (owedIndex <= mirror.known()) {
         owedIndex = index;
         owedSinceMs = loop.monotonicMs();
       }
@@ -329,7 +336,7 @@ final class Rounds {
     if (missesSinceOwedWasNamed >= MISSES_FOR_A_LONG_LEASE) {
       owedIndex = 0;
     }
-    return owedIndex > mirror.index() ? owedSinceMs + LEASE_IN_A_CUT_MS : Long.MAX_VALUE;
+    return owedIndex > mirror.known() ? owedSinceMs + LEASE_IN_A_CUT_MS : Long.MAX_VALUE;
   }
 
   private final class Round {
@@ -454,9 +461,9 @@ final class Rounds {
         decided = true;
         long index = needed;
         progress
-            .await(() -> mirror.index() >= index, CATCH_UP_PATIENCE_MS)
+            .await(() -> mirror.known() >= index, CATCH_UP_PATIENCE_MS)
             .thenAccept(this::confirm);
-        if (mirror.index() < index) {
+        if (mirror.known() < index) {
           long reached = mirror.index();
           loop.schedule(LOCAL_PATIENCE_MS, () -> overtake(index, mirror.index() == reached));
         }

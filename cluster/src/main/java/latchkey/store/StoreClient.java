@@ -1,13 +1,15 @@
 package latchkey.store;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import latchkey.consensus.Done;
 import latchkey.consensus.GroupClient;
 import latchkey.consensus.MemberStatus;
+import latchkey.consensus.PageCalls;
 import latchkey.consensus.Surroundings;
-import latchkey.feed.Fetched;
+import latchkey.feed.Notice;
 import latchkey.feed.Page;
 import latchkey.feed.Want;
 import latchkey.link.Lane;
@@ -17,6 +19,7 @@ import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
 import latchkey.model.LocalLock;
+import latchkey.model.Minted;
 import latchkey.model.Refusal;
 import latchkey.model.SignIn;
 import latchkey.model.Target;
@@ -29,14 +32,16 @@ import latchkey.store.shells.Loss;
  */
 public final class StoreClient {
   private static final long POLL_TIMEOUT_MS = 3000;
-  private static final long PAGE_TIMEOUT_MS = 5000;
+
   private static final long READ_TIMEOUT_MS = 1800;
 
   private final GroupClient<StoreRequest> group;
+  private final PageCalls<StoreRequest> pages;
 
   public StoreClient(Surroundings around, Layout.Shard shard) {
     List<String> members = around.layout().members(shard);
     group = new GroupClient<>(around, members, StoreRequest.CODEC, Refusal.NO_STORE);
+    pages = new PageCalls<>(group);
   }
 
   public List<String> members() {
@@ -103,9 +108,17 @@ public final class StoreClient {
 
   /** Gives denials too. A line gets no summary only if its device's record has just changed. */
   public CompletableFuture<LiveLines> confirmLines(
-      long markIndex, List<Line> lines, long timeoutMs) {
-    var request = new StoreRequest.ConfirmLines(new StoreRequest.ReadLines(markIndex, lines));
+      long markIndex, List<Line> lines, List<Notice> ahead, long timeoutMs) {
+    var request =
+        new StoreRequest.ConfirmLines(new StoreRequest.ReadLines(markIndex, lines), ahead);
     return group.call(request, LiveLines.class, timeoutMs);
+  }
+
+  /** What the token with this hash was minted for, if it is unspent and here. */
+  public CompletableFuture<Optional<Minted>> findToken(Digest hash, long timeoutMs) {
+    return group
+        .call(new StoreRequest.FindToken(hash), StoreRequest.FoundToken.class, timeoutMs)
+        .thenApply(StoreRequest.FoundToken::unspent);
   }
 
   /** A batch that is sent twice counts once. */
@@ -188,9 +201,7 @@ public final class StoreClient {
 
   /** Of a witness. */
   public CompletableFuture<Page> fetch(String member, Want want) {
-    return group
-        .ask(member, new StoreRequest.Fetch(want), Fetched.class, Lane.BULK, PAGE_TIMEOUT_MS)
-        .thenApply(Fetched::page);
+    return pages.fetch(member, new StoreRequest.Fetch(want));
   }
 
   <T> CompletableFuture<T> record(

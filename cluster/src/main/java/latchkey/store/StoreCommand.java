@@ -113,12 +113,12 @@ public sealed interface StoreCommand {
           hash, request, line, standing, loginLifetimeMs, sender, Deposit.NO_RECORD, locked);
     }
 
-    Redeem forbidden(Refusal byALock) {
+    public Redeem forbidden(Refusal byALock) {
       return new Redeem(
           hash, request, line, standing, loginLifetimeMs, sender, record, Optional.of(byALock));
     }
 
-    Redeem unsure() {
+    public Redeem unsure() {
       return new Redeem(
           hash, request, line, Standing.UNSURE, loginLifetimeMs, sender, record, locked);
     }

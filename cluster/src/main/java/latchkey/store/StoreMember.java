@@ -17,7 +17,9 @@ import latchkey.consensus.NotLeaderException;
 import latchkey.consensus.Replica;
 import latchkey.consensus.ReplicatedLog;
 import latchkey.consensus.Surroundings;
+import latchkey.feed.Notice;
 import latchkey.feed.Page;
+import latchkey.feed.View;
 import latchkey.feed.Want;
 import latchkey.link.Identity;
 import latchkey.link.Service;
@@ -67,6 +69,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   private @Nullable LockCourier courier;
   private @Nullable RestoreWatch restoreWatch;
   private long indexSeen;
+  private long knownSeen;
   private long heardBacklogMs;
 
   private StoreMember(Surroundings direct, Layout.Shard shard, ReplicatedLog log, long heapBytes) {
@@ -125,8 +128,9 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   private void progressed() {
     // First, so that a loss which it finds is in the log ahead of the requests that wait.
     requireNonNull(restoreWatch).progressed();
-    if (indexSeen != markIndex()) {
+    if (indexSeen != markIndex() || knownSeen != state.mirror.known()) {
       indexSeen = markIndex();
+      knownSeen = state.mirror.known();
       progress.recheck();
     }
     importer.progressed();
@@ -145,6 +149,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     return switch (request) {
       case StoreRequest.Decide _,
           StoreRequest.ConfirmLines _,
+          StoreRequest.FindToken _,
           StoreRequest.Account _,
           StoreRequest.ReadBusyLines _,
           StoreRequest.ListLogins _,
@@ -187,8 +192,12 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
           decide(caller, markIndex, command);
       case StoreRequest.ReadLines(long markIndex, List<Line> lines) ->
           atIndex(markIndex, () -> completedFuture(liveAmong(lines, markIndex)));
-      case StoreRequest.ConfirmLines(StoreRequest.ReadLines(long markIndex, List<Line> lines)) ->
-          atIndex(markIndex, () -> confirm(lines, markIndex));
+      case StoreRequest.ConfirmLines(
+              StoreRequest.ReadLines(long markIndex, List<Line> lines),
+              var ahead) ->
+          atIndex(markIndex, () -> confirm(lines, markIndex, ahead));
+      case StoreRequest.FindToken(var hash) ->
+          completedFuture(new StoreRequest.FoundToken(state.tokens.unspent(hash)));
       case StoreRequest.Account(long markIndex, StoreCommand.Account account) ->
           atIndex(markIndex, () -> replica.submit(account));
       case StoreRequest.ReadBusyLines(long markIndex, long before) ->
@@ -196,7 +205,9 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.KeepRecord(StoreCommand.FromDirectory command) -> replica.submit(command);
       case StoreRequest.Settle(StoreCommand.Settle settle) ->
           state.deposits.wouldChange(settle, replica.nowMs())
-              ? replica.submit(settle)
+              ? (settle.added().isEmpty() && settle.failed().isEmpty()
+                  ? replica.submitInCompany(settle)
+                  : replica.submit(settle))
               : completedFuture(new Unsettled(List.of()));
       case StoreRequest.FindStranded(long fromMs, long untilMs) ->
           replica.barrier().thenApply(_ -> state.deposits.decidedIn(fromMs, untilMs));
@@ -375,7 +386,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
    */
   private LiveLines liveAmong(List<Line> lines, long markIndex) {
     listAgain(lines);
-    return read(lines, markIndex, summary -> summary.refusal().isEmpty());
+    return read(lines, markIndex, state.mirror.view(), summary -> summary.refusal().isEmpty());
   }
 
   /** A request shows that its line has a session, whatever the records have said. */
@@ -391,21 +402,22 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   }
 
   /** A deposed leader may not know of a new login, and a device may be on its way here. */
-  private CompletableFuture<LiveLines> confirm(List<Line> lines, long markIndex) {
+  private CompletableFuture<LiveLines> confirm(
+      List<Line> lines, long markIndex, List<Notice> ahead) {
     return importer
         .await(
             () -> lines.stream().map(Line::device).noneMatch(state.transfers::awaits), PATIENCE_MS)
         .thenCompose(_ -> replica.barrier())
-        .thenApply(_ -> read(lines, markIndex, _ -> true));
+        .thenApply(_ -> read(lines, markIndex, state.mirror.view().withMarksOf(ahead), _ -> true));
   }
 
-  private LiveLines read(List<Line> lines, long markIndex, Predicate<LineSummary> wanted) {
+  private LiveLines read(List<Line> lines, long markIndex, View by, Predicate<LineSummary> wanted) {
     long nowMs = replica.nowMs();
     return new LiveLines(
         lines.stream()
             .map(
                 line ->
-                    Optional.of(state.lines().summary(line, nowMs))
+                    Optional.of(state.lines().summary(line, by, nowMs))
                         .filter(wanted)
                         .filter(_ -> !state.isMisnamed(line, markIndex))
                         .filter(_ -> !state.transfers.isElsewhere(line.device())))

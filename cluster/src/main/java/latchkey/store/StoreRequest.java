@@ -1,12 +1,15 @@
 package latchkey.store;
 
 import java.util.List;
+import java.util.Optional;
+import latchkey.feed.Notice;
 import latchkey.feed.Want;
 import latchkey.model.Digest;
 import latchkey.model.Growth;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
 import latchkey.model.LocalLock;
+import latchkey.model.Minted;
 import latchkey.model.SignIn;
 import latchkey.model.Standing;
 import latchkey.model.Target;
@@ -28,6 +31,7 @@ sealed interface StoreRequest {
    * @param patient whether the witness may hold the poll until it has something new
    * @param caughtUp whether the follower has, in this run, met a reply that gave a lease
    * @param locksHeard the {@link LocalLocks#fingerprint} of the last list that it was sent
+   * @param known the follower's {@link latchkey.feed.Mirror#known}
    */
   record Poll(
       long markIndex,
@@ -35,7 +39,8 @@ sealed interface StoreRequest {
       Standing standing,
       @Since(3) Strain strain,
       @Since(3) boolean caughtUp,
-      @Since(3) long locksHeard)
+      @Since(3) long locksHeard,
+      @Since(5) long known)
       implements StoreRequest {}
 
   /** Gives {@link Fetched}. Any member answers: what it has applied is committed. */
@@ -104,13 +109,22 @@ sealed interface StoreRequest {
   @Since(4)
   record PassLocks(long markIndex, List<LocalLock> locks) implements StoreRequest {}
 
-  /** Gives {@link LiveLines} with denials too, which no deposed leader could have given. */
+  /**
+   * Gives {@link LiveLines} with denials too, which no deposed leader could have given. The marks
+   * in {@code ahead} count as if the shard had them.
+   */
   @Since(5)
-  record ConfirmLines(ReadLines read) implements StoreRequest {}
+  record ConfirmLines(ReadLines read, List<Notice> ahead) implements StoreRequest {}
 
   /** Decided only by a shard that has caught up with the sender's mark index. */
   @Since(5)
   record Account(long markIndex, StoreCommand.Account command) implements StoreRequest {}
+
+  /** Gives {@link FoundToken}. */
+  @Since(5)
+  record FindToken(Digest hash) implements StoreRequest {}
+
+  record FoundToken(Optional<Minted> unspent) {}
 
   /** Gives {@link Pollers.Known}. Any member of a witness answers. */
   @Since(5)

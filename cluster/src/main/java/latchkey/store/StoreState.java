@@ -308,6 +308,7 @@ final class StoreState implements StateMachine<StoreCommand> {
         deposits.freeze(),
         localLocks.freeze(),
         transfers.freeze().onlyWith(Feature.GROWTH),
+        mirror.freezeOutlook().onlyWith(Feature.MARKS_AHEAD),
         FrozenPart.ofLongs(fencedAt, owedIndex).onlyWith(Feature.LOGIN_NAMES));
   }
 
@@ -323,6 +324,9 @@ final class StoreState implements StateMachine<StoreCommand> {
     localLocks.restore(in, version - 1);
     if (Feature.GROWTH.isOnAt(version - 1)) {
       transfers.restore(in);
+    }
+    if (Feature.MARKS_AHEAD.isOnAt(version - 1)) {
+      mirror.restoreOutlook(in);
     }
     fencedAt = Feature.LOGIN_NAMES.isOnAt(version - 1) ? in.readLong() : 0;
     owedIndex = Feature.LOGIN_NAMES.isOnAt(version - 1) ? in.readLong() : 0;

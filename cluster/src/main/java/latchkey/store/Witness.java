@@ -110,7 +110,7 @@ final class Witness {
       pollers.heard(caller.id());
     }
     strain.heard(caller, poll.strain(), poll.standing().serves(), arrivedAtMs);
-    boolean behind = poll.markIndex() < state.mirror.index();
+    boolean behind = poll.markIndex() < state.mirror.index() || lacksNotices(poll);
     boolean eager =
         !poll.patient() && rounds.leaseEndMs() - arrivedAtMs > Follower.COMFORTABLE_LEASE_MS;
     long seen = newsCount();
@@ -143,7 +143,10 @@ final class Witness {
                         ? Optional.of(new LockList(state.localLocks().all()))
                         : Optional.empty(),
                     state.deposits.oldestWaitMs(replica.nowMs()),
-                    notes.containsKey(caller.id())));
+                    notes.containsKey(caller.id()),
+                    lacksNotices(poll)
+                        ? Optional.of(state.mirror.outlook().after(poll.known()))
+                        : Optional.empty()));
   }
 
   /**
@@ -157,13 +160,15 @@ final class Witness {
         : replica.barrier();
   }
 
-  /** A server that has yet to learn the feature level cannot be told of local locks. */
+  /** A server that has yet to learn the feature level cannot be told of local locks or notices. */
   private long leaseEndMs(Identity caller, StoreRequest.Poll poll) {
     boolean untold =
         caller.kind() == Identity.Kind.SERVER
             && poll.locksHeard() == 0
             && !state.localLocks().all().isEmpty();
-    return untold || awaitsItsFollowers()
+    return untold
+            || (poll.known() == 0 && !state.mirror.outlook().isEmpty())
+            || awaitsItsFollowers()
         ? Long.MIN_VALUE / 2
         : Math.min(rounds.leaseEndMs(), replica.ledAtMs() + LocalLock.LIST_HOLDS_MS);
   }
@@ -177,6 +182,12 @@ final class Witness {
                     loop.monotonicMs() - ledSinceMs,
                     replica.nowMs() - state.outages.restartedAtMs())
                 < RegionReport.Server.SILENT_MS);
+  }
+
+  private boolean lacksNotices(StoreRequest.Poll poll) {
+    return !state.mirror.outlook().isEmpty()
+        && poll.known() != 0
+        && poll.known() < state.mirror.known();
   }
 
   private boolean lacksLocks(Identity caller, StoreRequest.Poll poll) {
@@ -261,6 +272,6 @@ final class Witness {
 
   /** Rises with each new delta, finished round and change of leader. */
   private long newsCount() {
-    return state.mirror.index() + rounds.finished() + replica.reign();
+    return state.mirror.index() + state.mirror.known() + rounds.finished() + replica.reign();
   }
 }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
@@ -63,10 +64,10 @@ public final class Outlook {
   }
 
   /** Whether the view's word on this line may be out of date. */
-  public boolean concerns(Line line) {
+  public boolean concerns(Line line, View view) {
     return !isEmpty()
         && (principals.get(line.user()) != null
-            || devices.get(line.device()) != null
+            || namesOf(line, view).anyMatch(it -> devices.get(it) != null)
             || movedAt.get(line.device()) != null);
   }
 
@@ -76,10 +77,13 @@ public final class Outlook {
   }
 
   /** The marks on these lines' devices, and on their users and those users' credentials. */
-  public List<Notice> marksAbout(List<Line> lines) {
+  public List<Notice> marksAbout(List<Line> lines, View view) {
     var found = new ArrayList<Notice>();
     lines.stream().map(Line::user).distinct().forEach(it -> addAll(principals.get(it), found));
-    lines.stream().map(Line::device).distinct().forEach(it -> addAll(devices.get(it), found));
+    lines.stream()
+        .flatMap(it -> namesOf(it, view))
+        .distinct()
+        .forEach(it -> addAll(devices.get(it), found));
     return found;
   }
 
@@ -137,6 +141,11 @@ public final class Outlook {
     var joined =
         new Page.Ahead(isEmpty() ? known : all.after(), page.reach(), page.chain(), notices);
     return new Outlook(joined, more, byPrincipal.done(), byDevice.done(), moved.done());
+  }
+
+  /** A mark on a device also reaches the records that have taken its boxes. */
+  private static Stream<String> namesOf(Line line, View view) {
+    return view.estate().lineages().namesBehind(line.device()).stream();
   }
 
   private static void addAll(@Nullable About newest, List<Notice> found) {

@@ -1,6 +1,7 @@
 package latchkey.feed;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -203,6 +204,34 @@ public record View(
   public @Nullable Refusal lackOfRole(Minted token) {
     int privilege = estate.privilege(token.signIn().principal(), token.device());
     return privilege == Policy.NO_ROLE ? Refusal.NO_ROLE : null;
+  }
+
+  /**
+   * For judging this view's logins, and nothing else: with those of these marks that it lacks. Any
+   * later index will do for a mark on one credential, so those are all added in one step.
+   */
+  public View withMarksOf(List<Notice> notices) {
+    View view = this;
+    var onCredentials = new ArrayList<Mark>();
+    for (Notice notice :
+        notices.stream().sorted(Comparator.comparingLong(Notice::index)).toList()) {
+      if (notice.index() <= index) {
+        continue;
+      }
+      if (notice.marks().stream().allMatch(mark -> mark.subject().kind().isCredential())) {
+        onCredentials.addAll(notice.marks());
+      } else {
+        view = view.markedAt(notice.index(), notice.marks());
+      }
+    }
+    return onCredentials.isEmpty() ? view : view.markedAt(view.index + 1, onCredentials);
+  }
+
+  private View markedAt(long at, List<Mark> written) {
+    return new View(at - 1, level, estate, marks, staged)
+        .with(growths, lost, retirements)
+        .after(new Delta.Marked(written), new Drafts())
+        .view();
   }
 
   public List<List<Edit>> chunksOf(long bulk) {

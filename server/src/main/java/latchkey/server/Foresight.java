@@ -1,5 +1,8 @@
 package latchkey.server;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.concurrent.CompletableFuture;
 import latchkey.feed.Mirror;
 import latchkey.feed.Outlook;
 import latchkey.model.Estate;
@@ -11,6 +14,8 @@ import latchkey.model.Refused;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.runtime.Loop;
+import latchkey.store.StoreClient;
+import latchkey.store.StoreCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +80,34 @@ final class Foresight {
     if (refusal != null || awaits(device)) {
       throw new Refused(refusal != null ? refusal : Refusal.NO_STORE);
     }
+  }
+
+  /**
+   * The command, with what the outlook has against its token. The shard still decides, so that each
+   * copy of the request gets one answer (P2).
+   */
+  CompletableFuture<StoreCommand.Redeem> vet(
+      StoreCommand.Redeem redeem, StoreClient shard, long deadlineMs) {
+    Outlook outlook = mirror.outlook();
+    Line line = redeem.line();
+    if (outlook.isEmpty() || redeem.locked().isPresent()) {
+      return completedFuture(redeem);
+    }
+    if (awaits(line.device())) {
+      return completedFuture(redeem.unsure());
+    }
+    if (lacksARole(line.user(), line.device())) {
+      return completedFuture(redeem.forbidden(Refusal.NO_ROLE));
+    }
+    if (!outlook.concerns(line, mirror.view())) {
+      return completedFuture(redeem);
+    }
+    return loop.call(() -> shard.findToken(redeem.hash(), deadlineMs - loop.monotonicMs()))
+        .thenApply(
+            token ->
+                token.isEmpty()
+                    ? redeem.unsure()
+                    : token.map(outlook.marks()::against).map(redeem::forbidden).orElse(redeem));
   }
 
   private boolean lacksARole(String principal, String device) {

@@ -122,7 +122,9 @@ final class LineCache {
   /** Null unless the line is live, by a shard that had every mark that might hit it. */
   @Nullable Entry get(Line line, long nowMs) {
     Entry entry = entries.get(line);
-    if (entry == null || core.mirror.outlook().concerns(line) || !holds(line, entry, nowMs)) {
+    if (entry == null
+        || core.mirror.outlook().concerns(line, core.view())
+        || !holds(line, entry, nowMs)) {
       return null;
     }
     entry.usedAtMs = nowMs;

@@ -7,6 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import latchkey.feed.Outlook;
+import latchkey.feed.View;
 import latchkey.model.Line;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -110,12 +113,11 @@ final class LineReads {
 
   private void send(List<Read> batch) {
     Read oldest = batch.getFirst();
-    List<Line> lines = batch.stream().map(Read::line).toList();
     var asked =
         core.lease
             .require(leftMs(oldest))
             .thenRun(() -> batch.forEach(this::denyIfLocked))
-            .thenCompose(_ -> shard.liveLines(core.mirror.index(), lines, leftMs(oldest)));
+            .thenCompose(_ -> ask(batch, false));
     core.held(oldest.cameAtMs(), shard, asked)
         .whenComplete(
             (live, failure) -> {
@@ -126,6 +128,32 @@ final class LineReads {
               }
               ended();
             });
+  }
+
+  /**
+   * The shard is given the marks that have come ahead. A line of a device that is about to move
+   * gets no summary, as if it had moved.
+   */
+  private CompletableFuture<LiveLines> ask(List<Read> batch, boolean committed) {
+    List<Line> lines = batch.stream().map(Read::line).toList();
+    Outlook outlook = core.mirror.outlook();
+    View view = core.view();
+    long index = view.index();
+    long leftMs = leftMs(batch.getFirst());
+    if (outlook.isEmpty() || lines.stream().noneMatch(it -> outlook.concerns(it, view))) {
+      return committed
+          ? shard.confirmLines(index, lines, List.of(), leftMs)
+          : shard.liveLines(index, lines, leftMs);
+    }
+    List<Boolean> moving = lines.stream().map(it -> core.foresight.awaits(it.device())).toList();
+    return shard
+        .confirmLines(index, lines, outlook.marksAbout(lines, view), leftMs)
+        .thenApply(
+            live ->
+                new LiveLines(
+                    IntStream.range(0, lines.size())
+                        .mapToObj(i -> live.summaries().get(i).filter(_ -> !moving.get(i)))
+                        .toList()));
   }
 
   private void denyIfLocked(Read read) {
@@ -166,11 +194,7 @@ final class LineReads {
       return;
     }
     Read oldest = batch.getFirst();
-    List<Line> lines = batch.stream().map(Read::line).toList();
-    core.held(
-            oldest.cameAtMs(),
-            shard,
-            shard.confirmLines(core.mirror.index(), lines, leftMs(oldest)))
+    core.held(oldest.cameAtMs(), shard, ask(batch, true))
         .whenComplete(
             (confirmed, failure) -> {
               if (failure == null) {

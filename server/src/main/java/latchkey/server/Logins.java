@@ -132,7 +132,7 @@ public final class Logins {
     return new StoreCommand.Sender(
         asker.address(),
         Sameness.of(textOf(asker.address()), asker, protocolId),
-        new Bytes(attributes.to(asker, core.view().estate())),
+        new Bytes(attributes.to(asker, core.foresight.estate())),
         core.settings.rememberedShells());
   }
 
@@ -217,17 +217,24 @@ public final class Logins {
                   record,
                   Optional.ofNullable(core.localLocks().against(line)));
           long deadlineMs = startMs + Core.DEVICE_PATIENCE_MS;
-          var decision =
-              shard.prepare(
-                  core.mirror.index(),
-                  () -> redeem,
-                  Redemption.class,
-                  Turns.Rank.REDEMPTION.ordinal(),
-                  deadlineMs);
-          return core.turns.call(
-              Turns.Rank.REDEMPTION,
-              () -> decision.get().thenApply(it -> cached(line, it, startMs)));
+          return core.foresight
+              .vet(redeem, shard, deadlineMs)
+              .thenCompose(vetted -> decide(vetted, shard, startMs, deadlineMs));
         });
+  }
+
+  private CompletableFuture<Redemption> decide(
+      StoreCommand.Redeem redeem, StoreClient shard, long startMs, long deadlineMs) {
+    var decision =
+        shard.prepare(
+            core.mirror.index(),
+            () -> redeem,
+            Redemption.class,
+            Turns.Rank.REDEMPTION.ordinal(),
+            deadlineMs);
+    return core.turns.call(
+        Turns.Rank.REDEMPTION,
+        () -> decision.get().thenApply(it -> cached(redeem.line(), it, startMs)));
   }
 
   /** On the loop, so that no older yes follows a newer no into the cache. */

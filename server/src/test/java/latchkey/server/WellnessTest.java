@@ -62,7 +62,18 @@ class WellnessTest {
     var news = new Page.Deltas(0, List.of());
     lease.renew(
         new Renewal(
-            0, news, leaseMs, confirmationAgeMs, cut, 0, 0, false, Optional.empty(), 0, true),
+            0,
+            news,
+            leaseMs,
+            confirmationAgeMs,
+            cut,
+            0,
+            0,
+            false,
+            Optional.empty(),
+            0,
+            true,
+            Optional.empty()),
         loop.monotonicMs());
     wellness.renewed();
   }

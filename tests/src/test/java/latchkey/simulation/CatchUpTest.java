@@ -24,7 +24,6 @@ import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
-import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A region that is behind denies no good command (P10, P11). */
@@ -39,9 +38,7 @@ class CatchUpTest {
     assertCatchUpDeniesNothing(World.threeRegions(seed), 400);
   }
 
-  /** The region must fetch every edit before it knows that no mark is among them. */
   @Test
-  @KnownIssue
   void norDoesOneOverAThinLink() {
     var world = World.threeRegions(1);
     WEST.others().forEach(far -> world.network().setBulkRate(far.number(), WEST.number(), 750));

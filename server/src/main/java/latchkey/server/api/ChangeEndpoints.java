@@ -183,6 +183,7 @@ final class ChangeEndpoints implements AutoCloseable {
               View view = ground.basis().view();
               var plan =
                   new ChangePlan(request, view.estate(), specs, LocalDate.now(ZoneOffset.UTC));
+              plan.checkMoves();
               var authority = Authority.of(view.estate(), by.principal());
               if (request.dryRun()) {
                 // The directory checks these of a real change, once it knows it to be no retry.

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.StringJoiner;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -676,6 +677,19 @@ class ChangePlanTest {
     assertThatThrownBy(() -> apply(role, "")).hasMessageContaining("NETCONF");
   }
 
+  @Test
+  void tooManyDevicesToMoveInOneStepMayStillBeImported() {
+    IntFunction<String> fleetIn =
+        net ->
+            IntStream.rangeClosed(0, ChangePlan.MAX_MOVES)
+                .mapToObj(n -> device("r" + n, "10.%d.%d.%d".formatted(net, n / 256, n % 256)))
+                .collect(Collectors.joining(", "));
+    apply("'devices': [%s]", fleetIn.apply(1));
+
+    assertThatThrownBy(() -> apply("'devices': [%s]", fleetIn.apply(2)))
+        .hasMessageContaining("Apply it in parts");
+  }
+
   private static String engineer(String name, String codeSecret) {
     return "{'name': '%s', 'kind': 'engineer', 'password_hash': '%s', 'totp_secret': '%s'}"
         .formatted(name, Passwords.DECOY, codeSecret);
@@ -703,6 +717,7 @@ class ChangePlanTest {
   private Diff apply(ChangesRequest request) {
     var plan =
         new ChangePlan(request, estate, new Specs(keyring, LAYOUT, shortestSecret, level), TODAY);
+    plan.checkMoves();
     var editor = new EstateEditor(estate);
     plan.edits().forEach(editor::apply);
     estate = editor.done();

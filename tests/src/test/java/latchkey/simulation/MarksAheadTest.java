@@ -1,0 +1,207 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.BARRED;
+import static latchkey.simulation.world.Outcome.DEVICE_LOCKED;
+import static latchkey.simulation.world.Outcome.LOCKED;
+import static latchkey.simulation.world.Outcome.NO_ROLE;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.REVOKED;
+import static latchkey.simulation.world.Outcome.RULE;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.DEPLOY;
+import static latchkey.simulation.world.Population.GRANT;
+import static latchkey.simulation.world.Population.MONITOR;
+import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Population.SWITCH;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Grant;
+import latchkey.model.Platform;
+import latchkey.model.Prefix;
+import latchkey.model.Role;
+import latchkey.model.Subject;
+import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+import org.junit.jupiter.api.Test;
+
+/** P6 and P10 while a healed region fetches bulk edits over a thin link. */
+class MarksAheadTest {
+  private static final String COMMAND = "show version";
+
+  /** The edits take 20 s at this rate. */
+  private static final int BYTES_PER_MS = 250;
+
+  private static final int EDITS = 25;
+
+  private final World world = World.threeRegions(1);
+  private final Client west = world.region(WEST);
+  private final Client east = world.region(EAST);
+
+  @Test
+  void aMarkBehindTheEditsEndsItsOwnLoginAndNoOtherLine() {
+    var signIn = west.signIn(BACKUP);
+    Shell revoked = west.logIn(signIn, ROUTER);
+    Shell good = west.logIn(signIn, ROUTER);
+    Shell unspent = west.connect(signIn, ROUTER);
+    Shell revokedPlain = west.open(west.connectAs(BACKUP, signIn, SWITCH));
+    Shell plain = west.open(west.connectAs(BACKUP, signIn, SWITCH));
+
+    healAfter(
+        () ->
+            List.of(revoked, revokedPlain, unspent)
+                .forEach(it -> assertThat(east.revoke(it)).isEqualTo(SAVED)));
+
+    assertThat(revoked.run(COMMAND)).isEqualTo(REVOKED);
+    assertThat(revokedPlain.run(COMMAND)).isEqualTo(BARRED);
+    assertThat(plain.run(COMMAND)).isEqualTo(BARRED);
+    assertThat(unspent.redeem()).isEqualTo(REVOKED);
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+    assertThat(west.logIn(signIn, Population.device(WEST, Platform.EOS)).run(COMMAND))
+        .isEqualTo(PERMITTED);
+    assertStillBehind();
+  }
+
+  @Test
+  void marksThatAreSavedMeanwhileHoldWithinTwoSeconds() {
+    var signIn = west.signIn(BACKUP);
+    Shell shell = west.logIn(signIn, ROUTER);
+    Shell onTheSwitch = west.logIn(DEPLOY, SWITCH);
+    healAfter(() -> {});
+
+    east.lock(Subject.principal(BACKUP));
+    east.lock(Subject.device(SWITCH.name()));
+    world.runFor(ofSeconds(2));
+
+    assertThat(shell.run(COMMAND)).isEqualTo(LOCKED);
+    assertThat(west.tryMint(signIn, ROUTER)).isEqualTo(LOCKED);
+    assertThat(west.trySignIn(BACKUP)).isEqualTo(LOCKED);
+    assertThat(onTheSwitch.run(COMMAND)).isEqualTo(DEVICE_LOCKED);
+    assertThat(west.tryMint(west.signIn(DEPLOY), SWITCH)).isEqualTo(DEVICE_LOCKED);
+    assertStillBehind();
+  }
+
+  @Test
+  void soDoEditsThatTakeRightsAway() {
+    Device core = ROUTER.withGroups(List.of("core"));
+    Device edge = SWITCH.withGroups(List.of("core"));
+    var grant = new Grant(GRANT.name(), List.of("*"), List.of("core"), GRANT.role());
+    east.apply(new Edit.PutDevice(core), new Edit.PutDevice(edge), new Edit.PutGrant(grant));
+    world.runFor(ofSeconds(1));
+    Shell kept = west.logIn(MONITOR, core);
+    Shell regrouped = west.logIn(MONITOR, edge);
+    Shell removed = west.logIn(DEPLOY, core);
+    var narrower = new Role(GRANT.role(), 15, List.of(new Role.Rule(true, "show .*")));
+
+    healAfter(
+        () ->
+            east.apply(
+                new Edit.PutRole(narrower),
+                new Edit.PutDevice(SWITCH),
+                new Edit.RemovePrincipal(DEPLOY)));
+
+    assertThat(kept.run(COMMAND)).isEqualTo(PERMITTED);
+    assertThat(kept.run("configure")).isEqualTo(RULE);
+    assertThat(regrouped.run(COMMAND)).isEqualTo(NO_ROLE);
+    assertThat(removed.run(COMMAND)).isEqualTo(REVOKED);
+    assertStillBehind();
+  }
+
+  @Test
+  void aBoxThatIsRenamedAndThenLockedRunsNothingUnderItsOldName() {
+    Shell shell = west.logIn(BACKUP, ROUTER);
+    Device renamed = Population.device("renamed", ROUTER.prefix(), WEST, Platform.IOS);
+
+    healAfter(
+        () -> {
+          east.apply(new Edit.RemoveDevice(ROUTER.name()), new Edit.PutDevice(renamed));
+          east.lock(Subject.device(renamed.name()));
+        });
+
+    assertThat(shell.run(COMMAND)).isNotEqualTo(PERMITTED);
+    assertThat(west.logIn(BACKUP, SWITCH).run(COMMAND)).isEqualTo(PERMITTED);
+    assertStillBehind();
+  }
+
+  @Test
+  void aSecondCutAndRestartsLiftNoMarkThatCameAhead() {
+    Shell revoked = west.logIn(BACKUP, ROUTER);
+    Shell good = west.logIn(MONITOR, ROUTER);
+    healAfter(() -> east.revoke(BACKUP));
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(60));
+
+    for (Member member : world.witness(WEST)) {
+      member.kill();
+      member.wipe();
+      member.start();
+      world.runUntil(member::isReady);
+    }
+    west.server().restart();
+    world.runFor(ofSeconds(8));
+
+    assertThat(revoked.run(COMMAND)).isEqualTo(REVOKED);
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+    assertStillBehind();
+  }
+
+  @Test
+  void aCatchUpThatNeedsAnImageEndsAndDeniesNothing() {
+    Shell shell = west.logIn(MONITOR, ROUTER);
+    healAfter(() -> saveEdits(EDITS));
+
+    for (int second = 0; second < 90 && isBehind(); second++) {
+      assertThat(shell.run(COMMAND)).isEqualTo(PERMITTED);
+      world.runFor(ofSeconds(1));
+    }
+
+    assertThat(isBehind()).isFalse();
+  }
+
+  /** Returns at P6's deadline. */
+  private void healAfter(Runnable behindTheEdits) {
+    world.cutOff(WEST);
+    saveEdits(0);
+    behindTheEdits.run();
+    world.directory().get(WEST.number()).kill();
+    WEST.others()
+        .forEach(far -> world.network().setBulkRate(far.number(), WEST.number(), BYTES_PER_MS));
+    world.heal();
+    world.runFor(ofSeconds(10));
+  }
+
+  private void saveEdits(int first) {
+    for (int edit = first; edit < first + EDITS; edit++) {
+      Edit[] devices =
+          IntStream.range(1000 * edit, 1000 * (edit + 1))
+              .mapToObj(
+                  n ->
+                      new Edit.PutDevice(
+                          Population.device(
+                              "x".repeat(120) + n,
+                              Prefix.ofIpv4((11 << 24) + n),
+                              EAST,
+                              Platform.EOS)))
+              .toArray(Edit[]::new);
+      assertThat(east.apply(devices)).isEqualTo(SAVED);
+    }
+  }
+
+  private boolean isBehind() {
+    return west.server().view().index() < east.server().view().index();
+  }
+
+  private void assertStillBehind() {
+    assertThat(isBehind()).isTrue();
+  }
+}
