@@ -17,11 +17,12 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import logins
+import sign_ins
 
 BENCH = Path(__file__).resolve().parent
 SHOWN = ("mint", "redeem", "auth_cached", "auth_warm_up", "acct_cmd", "lateness", "second", "wrong")
@@ -119,7 +120,8 @@ def write_input(folder: Path, lab: Json, mix: str) -> None:
 @contextlib.contextmanager
 def running_lab(args: argparse.Namespace) -> Iterator[Json]:
     latchkey = args.checkout / "latchkey"
-    options = ["--servers=1", "--devices=45000", "--jobs=1200"]
+    engineers = max(20, int(args.sign_ins * args.seconds))
+    options = ["--servers=1", "--devices=45000", "--jobs=1200", f"--engineers={engineers}"]
     options += [f"--pin=west-server-0={listed(CPUS.server)}"]
     options += [f"--pin=west-store-0-{n}={listed(CPUS.stores)}" for n in range(3)]
     try:
@@ -135,7 +137,13 @@ def start_load(command: list[str]) -> "subprocess.Popen[str]":
     return subprocess.Popen(command, stdout=subprocess.PIPE, text=True, start_new_session=True)
 
 
-def measure(args: argparse.Namespace, title: str, roles: Roles, *options: object) -> Json:
+def measure(
+    args: argparse.Namespace,
+    title: str,
+    roles: Roles,
+    *options: object,
+    meanwhile: Callable[[float], None] = time.sleep,
+) -> Json:
     if not args.no_rest:
         await_few_closed_connections()
     command = pinned(CPUS.load, args.dir / "peakload", "-i", args.dir / "load", *options)
@@ -149,7 +157,7 @@ def measure(args: argparse.Namespace, title: str, roles: Roles, *options: object
         load.stdout.readline()  # Its connections are open.
         time.sleep(args.warmup)
         before = seconds_used(roles)
-        time.sleep(args.seconds)
+        meanwhile(args.seconds)
         after = seconds_used(roles)
         rows = [row for row in load.stdout.read().splitlines() if row.startswith(SHOWN)]
     cores = {name: round((after[name] - before[name]) / args.seconds, 3) for name in sorted(after)}
@@ -168,14 +176,22 @@ def measure(args: argparse.Namespace, title: str, roles: Roles, *options: object
     return figures
 
 
-def measure_latchkey(args: argparse.Namespace, region: Json) -> Json:
+def measure_latchkey(args: argparse.Namespace, lab: Json) -> Json:
+    region = lab["regions"][0]
+
     def pids(kind: str) -> list[int]:
         files = [args.dir / f"control/{each['id']}.pid.json" for each in region[kind]]
         return [json.loads(file.read_text())["number"] for file in files]
 
     server, roles = region["servers"][0], {"server": pids("servers"), "stores": pids("stores")}
     ports = ["-p", port_of(server["tacacs"]), "-a", port_of(server["api"])]
-    return measure(args, "Latchkey", roles, *ports)
+    return measure(
+        args,
+        "Latchkey",
+        roles,
+        *ports,
+        meanwhile=lambda seconds: sign_ins.run(lab, args.sign_ins, seconds),
+    )
 
 
 def measure_limit(args: argparse.Namespace, key: str) -> Json:
@@ -198,6 +214,7 @@ def arguments() -> argparse.Namespace:
     add("--first-rate", type=float, help="for 8 s beforehand; default: a fifth of --rate")
     add("--warmup", type=float, default=20, help="seconds after the step to --rate")
     add("--seconds", type=float, default=20, help="measured seconds")
+    add("--sign-ins", type=float, default=0, help="by password and code, a second, while measured")
     add("--only", choices=["latchkey", "limit"])
     add("--no-rest", action="store_true", help="do not wait for closed connections to expire")
     add("--load", default="", help="more options for peakload.c, such as --load='-s redeem'")
@@ -217,7 +234,7 @@ def main() -> int:
         with running_lab(args) as lab:
             write_input(args.dir, lab, args.mix)
             if args.only != "limit":
-                results["latchkey"] = measure_latchkey(args, lab["regions"][0])
+                results["latchkey"] = measure_latchkey(args, lab)
         if args.only != "latchkey":
             results["limit"] = measure_limit(args, lab["devices"][0]["secret"])
     print(json.dumps(results))

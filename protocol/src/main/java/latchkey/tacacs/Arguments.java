@@ -20,8 +20,7 @@ public record Arguments(List<String> all) {
     for (int i = 0; i < all.size(); i++) {
       String argument = all.get(i);
       if (isNamed(argument, name)) {
-        // Nearly every request asks for this one.
-        return argument.equals("service=shell") ? "shell" : argument.substring(name.length() + 1);
+        return valueOf(argument, name);
       }
     }
     return "";
@@ -68,7 +67,7 @@ public record Arguments(List<String> all) {
   public boolean allOf(String name, Predicate<String> value) {
     for (int i = 0; i < all.size(); i++) {
       String argument = all.get(i);
-      if (isNamed(argument, name) && !value.test(argument.substring(name.length() + 1))) {
+      if (isNamed(argument, name) && !value.test(valueOf(argument, name))) {
         return false;
       }
     }
@@ -83,6 +82,11 @@ public record Arguments(List<String> all) {
       }
     }
     return others;
+  }
+
+  private static String valueOf(String argument, String name) {
+    // Nearly every request has this one.
+    return argument.equals("service=shell") ? "shell" : argument.substring(name.length() + 1);
   }
 
   private static boolean isName(String argument) {
@@ -105,7 +109,7 @@ public record Arguments(List<String> all) {
   }
 
   static boolean isNamed(String argument, String name) {
-    return argument.startsWith(name)
-        && (argument.startsWith("=", name.length()) || argument.startsWith("*", name.length()));
+    char sign = argument.length() > name.length() ? argument.charAt(name.length()) : ' ';
+    return (sign == '=' || sign == '*') && argument.startsWith(name);
   }
 }

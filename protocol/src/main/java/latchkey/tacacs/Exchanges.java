@@ -88,10 +88,10 @@ final class Exchanges {
       var _ = started(() -> ask(header, request, client));
       return;
     }
-    decide(
+    await(
         header,
         request.key(),
-        () -> isFull(header.type()) ? shed(header) : ask(header, request, client));
+        isFull(header.type()) ? shed(header) : started(() -> ask(header, request, client)));
   }
 
   /** Takes the answer to a prompt. One that comes too late or out of turn fails its login only. */
@@ -115,7 +115,7 @@ final class Exchanges {
       return;
     }
     Dialogue next = prompt.asking().answer(answer.typed());
-    decide(header, key, () -> proceed(header, key, next, client.under(key)));
+    await(header, key, started(() -> proceed(header, key, next, client.under(key))));
   }
 
   /** If no key opens the packet, this tells the device and throws (RFC 8907 §4.5). */
@@ -190,9 +190,7 @@ final class Exchanges {
   }
 
   /** Replies exactly once, whether the decision comes, fails, throws or does not fit a packet. */
-  private void decide(
-      Header header, byte[] key, Supplier<CompletableFuture<? extends Body>> asker) {
-    CompletableFuture<? extends Body> decision = started(asker);
+  private void await(Header header, byte[] key, CompletableFuture<? extends Body> decision) {
     if (decision.isDone()) {
       answer(header, key, decision);
       return;

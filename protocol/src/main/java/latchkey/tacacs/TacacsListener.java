@@ -54,7 +54,7 @@ public final class TacacsListener implements AutoCloseable {
       int threads,
       long maxHeldBytes)
       throws IOException {
-    var admission = new Admission(clients, quota, maxOfOne);
+    var admission = new Admission(clients, quota, maxOfOne, threads);
     var sockets = new Sockets();
     var opened = new ArrayList<Integer>();
     var workers = new ArrayList<Worker>();
@@ -68,7 +68,8 @@ public final class TacacsListener implements AutoCloseable {
       }
       for (int i = 0; i < threads; i++) {
         List<Integer> own = opened.subList(i * each, (i + 1) * each);
-        workers.add(new Worker("tacacs-" + i, own, clients, admission, maxHeldBytes / threads));
+        workers.add(
+            new Worker("tacacs-" + i, own, clients, admission.ofThread(i), maxHeldBytes / threads));
       }
       return new TacacsListener(workers, port);
     } catch (UncheckedIOException e) {

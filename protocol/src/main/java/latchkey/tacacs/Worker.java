@@ -42,7 +42,7 @@ final class Worker {
   final Backlog backlog = new Backlog();
   final Deadlines deadlines;
   final Clients clients;
-  final Admission admission;
+  final Admission.Tally admission;
   final Holdings<DeviceSocket> holdings;
   private final List<Door> doors;
   private final PollingThread thread;
@@ -61,7 +61,7 @@ final class Worker {
       String name,
       List<Integer> listening,
       Clients clients,
-      Admission admission,
+      Admission.Tally admission,
       long maxHeldBytes) {
     this.doors = listening.stream().map(Door::new).toList();
     this.clients = clients;
@@ -69,7 +69,7 @@ final class Worker {
     this.admission = admission;
     this.holdings = new Holdings<>(maxHeldBytes);
     doors.forEach(door -> door.watch(true));
-    thread = new PollingThread(name, poller, this::turn, batch::close);
+    thread = new PollingThread(name, poller, this::turn, this::release);
     thread.start();
   }
 
@@ -79,6 +79,11 @@ final class Worker {
 
   void stop() {
     thread.stop();
+  }
+
+  private void release() {
+    admission.releaseAll();
+    batch.close();
   }
 
   private void turn() {
