@@ -5,7 +5,9 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -34,6 +36,8 @@ public final class Poller implements Executor, AutoCloseable {
 
   private static final int DATA_OFFSET = Linux.X86 ? 4 : 8;
   private static final int MAX_EVENTS = 256;
+
+  private static final ScopedValue<List<Poller>> HELD_ALARMS = ScopedValue.newInstance();
 
   private final Arena arena = Arena.ofAuto();
   private final Linux linux = new Linux();
@@ -146,7 +150,24 @@ public final class Poller implements Executor, AutoCloseable {
   public void execute(Runnable task) {
     tasks.add(task);
     if (asleep.get() && asleep.compareAndSet(true, false)) {
-      soundAlarm();
+      if (HELD_ALARMS.isBound()) {
+        HELD_ALARMS.get().add(this);
+      } else {
+        soundAlarm();
+      }
+    }
+  }
+
+  /**
+   * Runs work that gives pollers many tasks, and only then wakes each. A poller would otherwise
+   * wake for nearly every task, often on the CPU of the thread that has yet to give out the rest.
+   */
+  public static void wakingOnce(Runnable work) {
+    var held = new ArrayList<Poller>();
+    try {
+      ScopedValue.where(HELD_ALARMS, held).run(work);
+    } finally {
+      held.forEach(Poller::soundAlarm);
     }
   }
 

@@ -1,5 +1,8 @@
 package latchkey.linux;
 
+import java.util.stream.Stream;
+import java.util.concurrent.locks.LockSupport;
+
 import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +13,26 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PollerTest {
+  @Test
+  void aSleepingPollerWakesOnceForTasksThatAreGivenOutTogether() throws InterruptedException {
+    var ran = new AtomicInteger();
+    try (var poller = new Poller()) {
+      Thread sleeper = Thread.ofPlatform().daemon().start(() -> poller.poll(HOURS.toMicros(1)));
+      while (Stream.of(sleeper.getStackTrace()).noneMatch(it -> it.getMethodName().equals("await"))) {
+        Thread.sleep(1);
+      }
+
+      Poller.wakingOnce(
+          () -> {
+            poller.execute(ran::incrementAndGet);
+            LockSupport.parkNanos(50_000_000);
+            poller.execute(ran::incrementAndGet);
+          });
+      sleeper.join();
+    }
+    assertThat(ran).hasValue(2);
+  }
+
   @Test
   void noTaskIsSleptThrough() {
     int count = 2000;

@@ -34,6 +34,7 @@ import latchkey.consensus.GroupTime;
 import latchkey.export.Exporters;
 import latchkey.feed.View;
 import latchkey.linux.DurableFile;
+import latchkey.linux.Poller;
 import latchkey.linux.Priority;
 import latchkey.server.audit.AuditWriter;
 import latchkey.server.audit.Platforms;
@@ -225,8 +226,18 @@ final class ServerAudit implements Trail, Retention {
   }
 
   private CompletableFuture<Void> keep(Batch batch, boolean vital) {
-    CompletableFuture<Void> kept = copies.keep(batch, vital);
-    kept.thenRun(() -> lastKept = batch.extent());
+    var kept = new CompletableFuture<Void>();
+    copies
+        .keep(batch, vital)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                lastKept = batch.extent();
+                Poller.wakingOnce(() -> kept.complete(null));
+              } else {
+                kept.completeExceptionally(failure);
+              }
+            });
     return recordsExpire ? kept.thenCompose(_ -> clock.vouchFor(batch.extent())) : kept;
   }
 
