@@ -1,13 +1,12 @@
 package latchkey.linux;
 
-import java.util.stream.Stream;
-import java.util.concurrent.locks.LockSupport;
-
 import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -18,7 +17,8 @@ class PollerTest {
     var ran = new AtomicInteger();
     try (var poller = new Poller()) {
       Thread sleeper = Thread.ofPlatform().daemon().start(() -> poller.poll(HOURS.toMicros(1)));
-      while (Stream.of(sleeper.getStackTrace()).noneMatch(it -> it.getMethodName().equals("await"))) {
+      while (Stream.of(sleeper.getStackTrace())
+          .noneMatch(it -> it.getMethodName().equals("await"))) {
         Thread.sleep(1);
       }
 

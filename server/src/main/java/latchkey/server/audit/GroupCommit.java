@@ -38,7 +38,7 @@ final class GroupCommit<T> implements AutoCloseable {
   private static final long FULL_BYTES = 1 << 20;
 
   /** A group of this many is worth its sync, and is not {@linkplain Spacing spaced out}. */
-  static final int AMPLE_ITEMS = 16;
+  static final int AMPLE_ITEMS = 32;
 
   /** A group of this many waits for no more company. */
   static final int CROWD_ITEMS = 256;
@@ -234,7 +234,7 @@ final class GroupCommit<T> implements AutoCloseable {
   private synchronized long settle(Group<T> group, @Nullable Throwable failure, long nowMs) {
     unstoredBytes -= group.bytes;
     underWay--;
-    spacedUntilMs = group.startedMs + spacing.after(nowMs - group.startedMs);
+    spacedUntilMs = group.startedMs + spacing.after(nowMs - group.startedMs, group.waiters.size());
     if (failure != null) {
       lose(group.items.size(), String.valueOf(failure.getMessage()));
     } else if (lost > lostAtLastSuccess) {

@@ -100,6 +100,19 @@ class GroupCommitTest {
   }
 
   @Test
+  void aSteadyTrickleSharesSyncsEvenOnADiskThatTakesNoTime() {
+    var commit = new GroupCommit<String>(loop, this::write, 1000);
+    for (int ms = 0; ms < 90; ms++) {
+      commit.submit("a", 1, Haste.AWAITED);
+      commit.submit("b", 1, Haste.AWAITED);
+      scheduler.runFor(1);
+      syncs.forEach(sync -> sync.complete(null));
+    }
+
+    assertThat(groups).hasSizeBetween(30, 31);
+  }
+
+  @Test
   void aHungGroupHoldsUpLaterOnesOnlyBriefly() {
     var commit = new GroupCommit<String>(loop, this::write, 4);
     commit.submit("hangs", 1);
@@ -188,7 +201,7 @@ class GroupCommitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 1", "false, 16"})
+  @CsvSource({"true, 1", "false, 32"})
   void butNotIfItIsUrgentOrAmple(boolean urgent, int items) {
     var commit = afterGroupsThatTook(2, 40);
     for (int item = 0; item < items; item++) {
