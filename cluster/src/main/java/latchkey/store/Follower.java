@@ -64,6 +64,7 @@ public final class Follower {
 
   private long sentAtMs;
   private boolean caughtUp;
+  private long entryMs;
   private List<LocalLock> locks = List.of();
   private long locksHeard = LocalLocks.NONE.fingerprint();
 
@@ -128,6 +129,7 @@ public final class Follower {
         owner.strain(),
         caughtUp,
         locksHeard,
+        entryMs,
         mirror.known());
   }
 
@@ -160,6 +162,7 @@ public final class Follower {
         .ifPresent(
             list -> {
               locks = list.locks();
+              entryMs = locks.isEmpty() ? entryMs : renewal.entryMs();
               owner.heardOf(locks);
               locksHeard = LocalLocks.fingerprintOf(list.locks());
             });

@@ -20,6 +20,7 @@ import latchkey.wire.Since;
  * @param localLocks for a follower that has not heard this very list
  * @param oldestDepositMs how long the witness's oldest deposit has waited, or 0 if it has none
  * @param hasNote whether the witness has a {@link ServerNote} of the follower's
+ * @param entryMs the time of the witness's newest committed entry
  * @param ahead the witness's notices that the follower lacks. The lease rests on these too
  */
 public record Renewal(
@@ -34,4 +35,5 @@ public record Renewal(
     @Since(3) Optional<LockList> localLocks,
     @Since(5) long oldestDepositMs,
     @Since(5) boolean hasNote,
+    @Since(5) long entryMs,
     @Since(5) Optional<Page.Ahead> ahead) {}

@@ -94,7 +94,9 @@ final class RestoreWatch {
 
   /** A follower has only what its witness once committed. Call it on the leader. */
   void heard(String follower, StoreRequest.Poll poll) {
-    if (poll.markIndex() > Math.max(state.mirror.index(), state.owedIndex())
+    if (state.outages.around(poll.entryMs()).isPresent()) {
+      check(follower, poll.entryMs());
+    } else if (poll.markIndex() > Math.max(state.mirror.index(), state.owedIndex())
         && state.mayLackMarks()) {
       LOG.warn(
           "This shard may have been restored from backups: {} has marks that it lacks", follower);

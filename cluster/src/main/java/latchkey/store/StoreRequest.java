@@ -31,6 +31,8 @@ sealed interface StoreRequest {
    * @param patient whether the witness may hold the poll until it has something new
    * @param caughtUp whether the follower has, in this run, met a reply that gave a lease
    * @param locksHeard the {@link LocalLocks#fingerprint} of the last list that it was sent
+   * @param entryMs the {@link Renewal#entryMs} that came with its newest local locks, which move no
+   *     index
    * @param known the follower's {@link latchkey.feed.Mirror#known}
    */
   record Poll(
@@ -40,6 +42,7 @@ sealed interface StoreRequest {
       @Since(3) Strain strain,
       @Since(3) boolean caughtUp,
       @Since(3) long locksHeard,
+      @Since(5) long entryMs,
       @Since(5) long known)
       implements StoreRequest {}
 

@@ -144,6 +144,7 @@ final class Witness {
                         : Optional.empty(),
                     state.deposits.oldestWaitMs(replica.nowMs()),
                     notes.containsKey(caller.id()),
+                    state.outages.lastEntryMs(),
                     lacksNotices(poll)
                         ? Optional.of(state.mirror.outlook().after(poll.known()))
                         : Optional.empty()));

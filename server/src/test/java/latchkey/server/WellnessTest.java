@@ -73,6 +73,7 @@ class WellnessTest {
             Optional.empty(),
             0,
             true,
+            0,
             Optional.empty()),
         loop.monotonicMs());
     wellness.renewed();

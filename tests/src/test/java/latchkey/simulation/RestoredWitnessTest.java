@@ -54,7 +54,6 @@ class RestoredWitnessTest {
     assertNeverPermitted();
   }
 
-  @latchkey.testing.KnownIssue
   @InWorlds
   void aLocalLockIsNotLiftedEither(long seed) {
     logInAndBackUp(seed);
