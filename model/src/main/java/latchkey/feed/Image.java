@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
+import latchkey.model.FingerprintBucket;
 import latchkey.model.Fingerprints;
 import latchkey.model.Growth;
 import latchkey.model.Growths;
@@ -86,12 +87,22 @@ public final class Image {
 
     @Since(5)
     record Tenures(List<Tenure> tenures) implements Content {}
+
+    @Since(5)
+    record PackedCredentials(List<byte[]> buckets) implements Content {
+      public PackedCredentials {
+        if (!buckets.stream().allMatch(FingerprintBucket::isWellFormed)) {
+          throw new IllegalArgumentException("a bucket holds a header and one or more rows");
+        }
+      }
+    }
   }
 
   private static final Codec<Content> CODEC = Codec.labelled(Content.class);
   private static final int PACKED_SINCE = Level.of(Content.Pieces.class);
   private static final int RECORDS_PER_PART = 2000;
-  private static final int LONGS_PER_PART = 32_768;
+  private static final int PAIRS_PER_PART = 16_384;
+  private static final int FINGERPRINTS_PER_PART = 24_000;
   private static final int ROLES_PER_PART = 4;
 
   private final long index;
@@ -140,11 +151,7 @@ public final class Image {
       addAll(retired.devices().buckets(), Content.RetiredDevices::new);
       addAll(retired.tenures().byPrefix().buckets(), Content.Tenures::new);
     }
-    cut(
-        view.marks().credentials().buckets(),
-        bucket -> bucket.length,
-        LONGS_PER_PART,
-        Content.Credentials::new);
+    addCredentials(view.marks().credentials());
     view.staged()
         .forEach(
             (bulk, chunks) ->
@@ -183,7 +190,7 @@ public final class Image {
     private final EstateEditor editor = new EstateEditor(Estate.EMPTY);
     private final PackedEstate packed;
     private final List<Marks.Standing> standings = new ArrayList<>();
-    private final List<long[]> credentials = new ArrayList<>();
+    private final List<byte[]> credentials = new ArrayList<>();
     private final Map<Long, List<List<Edit>>> staged = new TreeMap<>();
     private final List<Lineage> lineages = new ArrayList<>();
     private final List<Lineage.Origin> vacated = new ArrayList<>();
@@ -218,7 +225,9 @@ public final class Image {
         case Content.Pieces content -> content.pieces().forEach(packed::add);
         case Content.Counts content -> content.counts().forEach(packed::add);
         case Content.Standings content -> standings.addAll(content.standings());
-        case Content.Credentials content -> credentials.addAll(content.buckets());
+        case Content.Credentials content ->
+            content.buckets().forEach(pairs -> credentials.add(FingerprintBucket.of(pairs)));
+        case Content.PackedCredentials content -> credentials.addAll(content.buckets());
         case Content.Inheritors content -> lineages.addAll(content.lineages());
         case Content.Vacated content -> vacated.addAll(content.origins());
         case Content.Former content -> former.addAll(content.lineages());
@@ -249,6 +258,20 @@ public final class Image {
           Retirements.of(era.begunAt(), era.era(), retiredPrincipals, retiredDevices, tenures)
               .salted(era.salt()));
     }
+  }
+
+  private void addCredentials(Fingerprints credentials) {
+    boolean packed = level >= PACKED_SINCE;
+    cut(
+        credentials.buckets(),
+        Fingerprints.Bucket::size,
+        packed ? FINGERPRINTS_PER_PART : PAIRS_PER_PART,
+        some -> {
+          Stream<byte[]> buckets = some.stream().map(it -> it.bytes().get());
+          return packed
+              ? new Content.PackedCredentials(buckets.toList())
+              : new Content.Credentials(buckets.map(FingerprintBucket::pairsOf).toList());
+        });
   }
 
   private <T> void addEdits(List<Collection<T>> buckets, Function<T, Stream<Edit>> edits) {

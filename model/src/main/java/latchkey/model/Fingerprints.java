@@ -37,7 +37,7 @@ public final class Fingerprints {
   public record Bucket(int size, Supplier<byte[]> bytes) {}
 
   /** The buckets that hold anything. They are the same for equal sets. Nobody may change them. */
-  public List<Bucket> packed() {
+  public List<Bucket> buckets() {
     return IntStream.range(0, BUCKETS)
         .mapToObj(b -> new Bucket(sizeOf(b), () -> FingerprintBucket.with(settled[b], recent[b])))
         .filter(bucket -> bucket.size() > 0)
@@ -52,17 +52,8 @@ public final class Fingerprints {
     return size;
   }
 
-  /** The same as images below level 5 hold them: hash and index in turn, sorted by hash. */
-  public List<long[]> buckets() {
-    return packed().stream().map(it -> FingerprintBucket.pairsOf(it.bytes().get())).toList();
-  }
-
-  public static Fingerprints ofBuckets(List<long[]> filled) {
-    return ofPacked(filled.stream().map(FingerprintBucket::of).toList());
-  }
-
-  /** The set whose {@link #packed} buckets these are. */
-  public static Fingerprints ofPacked(List<byte[]> filled) {
+  /** The set whose {@link #buckets} these are. */
+  public static Fingerprints ofBuckets(List<byte[]> filled) {
     byte[][] buckets = EMPTY.settled.clone();
     for (byte[] bucket : filled) {
       buckets[numberOf(bucket)] = bucket;

@@ -31,14 +31,14 @@ class FingerprintsTest {
         indexes.values().removeIf(markedAt -> markedAt <= horizon);
       }
     }
-    Fingerprints reloaded = Fingerprints.ofPacked(bytesOf(set));
+    Fingerprints reloaded = Fingerprints.ofBuckets(bytesOf(set));
     for (int serial = 0; serial < SERIALS; serial++) {
       Subject subject = signIn(serial);
       assertThat(List.of(set.contains(subject), reloaded.contains(subject)))
           .containsOnly(indexes.containsKey(subject));
       assertThat(reloaded.indexOf(subject.id())).isEqualTo(indexes.getOrDefault(subject, 0L));
     }
-    assertThat(set.packed().stream().mapToInt(Fingerprints.Bucket::size).sum())
+    assertThat(set.buckets().stream().mapToInt(Fingerprints.Bucket::size).sum())
         .isEqualTo(indexes.size());
   }
 
@@ -52,7 +52,7 @@ class FingerprintsTest {
     Fingerprints all = half.with(ids(subjects.subList(10_000, 40_000)), 2);
 
     assertThat(subjects.stream().filter(half::contains)).isEqualTo(subjects.subList(0, 20_000));
-    assertThat(subjects).allMatch(Fingerprints.ofPacked(bytesOf(all))::contains);
+    assertThat(subjects).allMatch(Fingerprints.ofBuckets(bytesOf(all))::contains);
     assertThat(subjects.stream().filter(all.after(1)::contains))
         .isEqualTo(subjects.subList(10_000, 40_000));
   }
@@ -99,7 +99,7 @@ class FingerprintsTest {
   }
 
   private static List<byte[]> bytesOf(Fingerprints set) {
-    return set.packed().stream().map(bucket -> bucket.bytes().get()).toList();
+    return set.buckets().stream().map(bucket -> bucket.bytes().get()).toList();
   }
 
   private static Subject signIn(int serial) {
