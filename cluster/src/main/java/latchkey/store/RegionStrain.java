@@ -32,6 +32,7 @@ final class RegionStrain {
   private static final class Reporter {
     boolean server;
     boolean serving;
+    boolean failsToKeepUp;
     long backlogMs;
     long heardAtMs = Long.MIN_VALUE / 2;
     long permits;
@@ -51,6 +52,7 @@ final class RegionStrain {
     reporter.server = caller.kind() == Identity.Kind.SERVER;
     reporter.serving = serving;
     reporter.backlogMs = strain.backlogMs();
+    reporter.failsToKeepUp = strain.failsToKeepUp();
     if (nowMs - reporter.countedAtMs >= RATE_OVER_MS) {
       long more = nowMs - reporter.heardAtMs > MEMORY_MS ? 0 : strain.permits() - reporter.permits;
       reporter.permitsPerS = Math.max(0, more) * 1000 / (nowMs - reporter.countedAtMs);
@@ -66,11 +68,17 @@ final class RegionStrain {
     return caller.kind() == Identity.Kind.STORE ? Layout.shardNameOf(caller.id()) : caller.id();
   }
 
-  /** The commands are shared among the servers that could take them now. */
+  /**
+   * The commands are shared among the servers that could take them now. One that fails to keep up
+   * even with a light load is starved, and has no share while the others are well.
+   */
   boolean isOverShare(Identity caller, long nowMs) {
     Reporter asker = reporters.get(caller.id());
-    if (asker == null || asker.permitsPerS < LIGHT_PERMITS_PER_S) {
+    if (asker == null) {
       return false;
+    }
+    if (asker.permitsPerS < LIGHT_PERMITS_PER_S) {
+      return asker.failsToKeepUp && mostOthersAreWell(asker, nowMs);
     }
     if (nowMs - sharedOutAtMs >= RATE_OVER_MS) {
       sharedOutAtMs = nowMs;
@@ -82,6 +90,16 @@ final class RegionStrain {
               .orElse(Double.POSITIVE_INFINITY);
     }
     return asker.permitsPerS > MOST_SHARES * sharePerS;
+  }
+
+  private boolean mostOthersAreWell(Reporter asker, long nowMs) {
+    int lead = 0;
+    for (Reporter other : reporters.values()) {
+      if (other != asker && other.server && nowMs - other.heardAtMs <= MEMORY_MS) {
+        lead += other.serving && other.backlogMs == 0 && !other.failsToKeepUp ? 1 : -1;
+      }
+    }
+    return lead > 0;
   }
 
   long backlogMs(long nowMs) {

@@ -39,6 +39,22 @@ class RegionStrainTest {
     assertThat(region.backlogMs(200)).isZero();
   }
 
+  @Test
+  void aServerThatFailsToKeepUpHasNoShareOnlyWhileItsNeighbourIsWell() {
+    var region = new RegionStrain();
+    region.heard(server(0), new Strain(0, 0, true), false, 0);
+    region.heard(member("west-store-1-0"), new Strain(0, 0), true, 0);
+    assertThat(region.isOverShare(server(0), 0)).as("alone").isFalse();
+
+    region.heard(server(1), new Strain(0, 0), false, 0);
+    assertThat(region.isOverShare(server(0), 0)).as("starting").isFalse();
+    region.heard(server(1), new Strain(300, 0), true, 0);
+    assertThat(region.isOverShare(server(0), 0)).as("late").isFalse();
+    region.heard(server(1), new Strain(0, 0), true, 0);
+    assertThat(region.isOverShare(server(0), 0)).as("well").isTrue();
+    assertThat(region.isOverShare(server(0), 2000)).as("silent").isFalse();
+  }
+
   private static Identity member(String id) {
     return new Identity(id, Identity.Kind.STORE, "west");
   }

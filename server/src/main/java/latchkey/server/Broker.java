@@ -442,7 +442,8 @@ public final class Broker {
 
     @Override
     public Strain strain() {
-      return new Strain(core.pressure.ownMs(), authorizer.permits());
+      long backlogMs = core.pressure.ownMs();
+      return new Strain(backlogMs, authorizer.permits(), spreading.failsToKeepUp(backlogMs));
     }
 
     @Override

@@ -8,11 +8,12 @@ import latchkey.model.Device;
 import latchkey.runtime.Loop;
 
 /**
- * Picks the devices that a new server sends on to their next one. When a region comes back they
- * gather on the first server that opens, and stay until it fails them. Any thread may call it.
+ * Picks the devices that a server sends on to their next one, while it is new or fails to keep up.
+ * When a region comes back they gather on the first server that opens, and stay until it fails
+ * them. Any thread may call it.
  *
  * <p>A device may count that failure against the server for minutes. So only one with no fallback
- * is sent on, since it runs nothing without a yes, and only once.
+ * is sent on, since it runs nothing without a yes, and at most once in five minutes.
  */
 public final class Spreading {
   /** For so long after its ports open. Later, an uneven load is what the operator has chosen. */
@@ -21,12 +22,24 @@ public final class Spreading {
   /** The busiest devices then go first, and the rest slowly enough for the witness to keep up. */
   static final int ONE_RECORD_IN = 16;
 
+  /** Four times the backlog at which new work is held back, so that alone has not helped. */
+  static final long FAILING_BACKLOG_MS = 1000;
+
+  /** A server that gets its CPU in bursts may work its backlog off in each. */
+  static final long FAILING_LASTS_MS = 10_000;
+
+  /** A starved server has few records, and would be slow to reach one in sixteen. */
+  static final long FAILING_GAP_MS = 20;
+
   private final Loop loop;
   private final BooleanSupplier portsOpen;
   private final Set<String> sentOn = ConcurrentHashMap.newKeySet();
   private final AtomicInteger records = new AtomicInteger();
   private long lastClosedMs;
+  private long failedAtMs = Long.MIN_VALUE / 2;
+  private volatile long sentAtMs = Long.MIN_VALUE / 2;
   private volatile boolean crowded;
+  private volatile boolean failing;
 
   Spreading(Loop loop, BooleanSupplier portsOpen) {
     this.loop = loop;
@@ -36,11 +49,30 @@ public final class Spreading {
 
   /** Whether a record should go unanswered, which it may only if it is a command's. */
   public boolean sendsOn(Device device, BooleanSupplier isCommand) {
-    return crowded
-        && device.noFallback()
-        && records.incrementAndGet() % ONE_RECORD_IN == 0
-        && isCommand.getAsBoolean()
-        && sentOn.add(device.name());
+    boolean goes =
+        crowded
+            && device.noFallback()
+            && (records.incrementAndGet() % ONE_RECORD_IN == 0
+                || (failing && loop.monotonicMs() - sentAtMs >= FAILING_GAP_MS))
+            && isCommand.getAsBoolean()
+            && sentOn.add(device.name());
+    if (goes) {
+      sentAtMs = loop.monotonicMs();
+    }
+    return goes;
+  }
+
+  /** What to tell the witness, given this server's backlog. Call it on the loop. */
+  boolean failsToKeepUp(long backlogMs) {
+    long nowMs = loop.monotonicMs();
+    if (backlogMs >= FAILING_BACKLOG_MS) {
+      if (nowMs - sentAtMs >= LASTS_MS) {
+        sentOn.clear();
+      }
+      failedAtMs = nowMs;
+    }
+    failing = nowMs - failedAtMs < FAILING_LASTS_MS;
+    return failing;
   }
 
   /** Takes the witness's word on whether this server has more than its share, on the loop. */
@@ -48,6 +80,6 @@ public final class Spreading {
     if (!portsOpen.getAsBoolean()) {
       lastClosedMs = loop.monotonicMs();
     }
-    crowded = overShare && loop.monotonicMs() - lastClosedMs < LASTS_MS;
+    crowded = overShare && (failing || loop.monotonicMs() - lastClosedMs < LASTS_MS);
   }
 }

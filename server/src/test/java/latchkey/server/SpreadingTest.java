@@ -48,6 +48,30 @@ class SpreadingTest {
     assertThat(hangUps(device("b", true), true)).isZero();
   }
 
+  @Test
+  void anOldServerThatFailsToKeepUpSendsADeviceOnAtItsFirstRecordIfTheWitnessAgrees() {
+    loop.skip(Spreading.LASTS_MS);
+    assertThat(spreading.failsToKeepUp(Spreading.FAILING_BACKLOG_MS - 1)).isFalse();
+    assertThat(spreading.failsToKeepUp(Spreading.FAILING_BACKLOG_MS)).isTrue();
+    spreading.heard(false);
+    assertThat(hangUps(device("a", true), true)).isZero();
+
+    spreading.heard(true);
+    assertThat(hangUps(device("falls-back", false), true)).isZero();
+    assertThat(spreading.sendsOn(device("a", true), () -> true)).isTrue();
+    assertThat(hangUps(device("a", true), true)).isZero();
+
+    loop.skip(Spreading.FAILING_LASTS_MS);
+    assertThat(spreading.failsToKeepUp(0)).isFalse();
+    spreading.heard(true);
+    assertThat(hangUps(device("b", true), true)).isZero();
+
+    loop.skip(Spreading.LASTS_MS);
+    spreading.failsToKeepUp(Spreading.FAILING_BACKLOG_MS);
+    spreading.heard(true);
+    assertThat(hangUps(device("a", true), true)).isOne();
+  }
+
   private long hangUps(Device device, boolean commands) {
     return IntStream.range(0, 10 * Spreading.ONE_RECORD_IN)
         .filter(_ -> spreading.sendsOn(device, () -> commands))
