@@ -55,14 +55,13 @@ public final class Broker {
   private final Hashing passwords;
   private final KeyFit keyFit;
   private final BooleanSupplier portsOpen;
-  private final SignIns signIns;
-  private final LastAdmin lastAdmin;
+  private final Bearers bearers;
   private final Mints mints;
   private final Logins logins;
   private final Authorizer authorizer;
   private final Changes changes;
   private final LocalLocking localLocking;
-  private final Enrolments enrolments;
+  private final Identities identities;
   private final Roster roster;
   private final Backups backups;
   private final ServerList servers;
@@ -84,19 +83,20 @@ public final class Broker {
 
     keyFit = new KeyFit(core.keyring, () -> core.view().estate());
     arrivals = new Arrivals(core.loop);
-    lastAdmin = new LastAdmin(core, () -> localLocking().everywhere());
-    signIns = new SignIns(core, passwords, lastAdmin);
+    bearers = new Bearers(core);
+    var lastAdmin = new LastAdmin(core, () -> localLocking().everywhere());
+    var signIns = new SignIns(core, passwords, lastAdmin);
     mints = new Mints(core);
     intake = new Intake(core);
     spreading = new Spreading(core.loop, portsOpen);
     logins = new Logins(core, cache);
     authorizer = new Authorizer(core, cache);
-    localLocking = new LocalLocking(core, signIns);
-    changes = new Changes(core, localLocking, lastAdmin);
+    localLocking = new LocalLocking(core, bearers, signIns);
+    changes = new Changes(core, bearers, localLocking, lastAdmin);
     backups = new Backups(core, changes);
     servers = new ServerList(core);
-    enrolments = new Enrolments(core, signIns, changes, keyFit);
-    roster = new Roster(core, signIns, cache);
+    identities = new Identities(core, bearers, signIns, changes, lastAdmin, keyFit);
+    roster = new Roster(core, bearers, cache);
   }
 
   /**
@@ -123,17 +123,12 @@ public final class Broker {
     return new Broker(new Core(core, audit), cache, passwords, () -> true, opening);
   }
 
-  public SignIns signIns() {
-    return signIns;
+  public Identities identities() {
+    return identities;
   }
 
-  /** Call it once. The worker looks through the estate for an identity. */
-  public SingleSignOn singleSignOn(IdentityProvider provider, Executor worker) {
-    return new SingleSignOn(core, signIns, changes, lastAdmin, provider, worker);
-  }
-
-  public Enrolments enrolments() {
-    return enrolments;
+  public Bearers bearers() {
+    return bearers;
   }
 
   public Mints mints() {
@@ -158,7 +153,7 @@ public final class Broker {
 
   /** The worker looks through the estate for groups. */
   public Marking marking(Executor worker) {
-    return new Marking(core, signIns, changes, worker);
+    return new Marking(core, bearers, changes, worker);
   }
 
   public LocalLocking localLocking() {

@@ -63,16 +63,18 @@ public final class Changes {
   private static final long CATCH_UP_MS = 5000;
 
   private final Core core;
+  private final Bearers bearers;
   private final LocalLocking localLocking;
   private final LastAdmin lastAdmin;
 
   /** Requests that may have been saved. A retry that cannot get through leaves them unknown. */
   private final Set<Digest> inDoubt = new LinkedHashSet<>();
 
-  Changes(Core core, LocalLocking localLocking, LastAdmin lastAdmin) {
+  Changes(Core core, Bearers bearers, LocalLocking localLocking, LastAdmin lastAdmin) {
     this.lastAdmin = lastAdmin;
     this.localLocking = localLocking;
     this.core = core;
+    this.bearers = bearers;
   }
 
   /** All or nothing. {@code reasons} go to the audit log, one for each mark. */
@@ -296,7 +298,7 @@ public final class Changes {
    */
   public CompletableFuture<Saved> savedBefore(
       String credential, String requestId, Digest content, String source, Throwable failure) {
-    SignIn by = core.signInOf(credential);
+    SignIn by = bearers.signInOf(credential);
     var origin = new Proposal.Origin(by, Proposal.Origin.idOf(by, requestId), content);
     String[] fields = fieldsOf(Optional.of(by), requestId, "edits", 0, source);
     return core.loop

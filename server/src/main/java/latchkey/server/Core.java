@@ -219,11 +219,6 @@ final class Core {
     return result.whenComplete((_, _) -> timer.cancel());
   }
 
-  /** The sign-in that this cluster issued as this credential, live or not. */
-  SignIn signInOf(String credential) {
-    return SignIn.verify(credential, keyring).orElseThrow(() -> new Refused(Refusal.BAD_SIGN_IN));
-  }
-
   /** Whether two machines keep each record. Until then only accounting waits for its records. */
   boolean keepsCopies() {
     return Feature.AUDIT_COPIES.isOnAt(mirror.level());

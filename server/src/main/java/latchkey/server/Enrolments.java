@@ -41,12 +41,14 @@ public final class Enrolments {
   private record Present(View view, long timeMs) {}
 
   private final Core core;
+  private final Bearers bearers;
   private final SignIns signIns;
   private final Changes changes;
   private final KeyFit keyFit;
 
-  Enrolments(Core core, SignIns signIns, Changes changes, KeyFit keyFit) {
+  Enrolments(Core core, Bearers bearers, SignIns signIns, Changes changes, KeyFit keyFit) {
     this.core = core;
+    this.bearers = bearers;
     this.signIns = signIns;
     this.changes = changes;
     this.keyFit = keyFit;
@@ -59,13 +61,13 @@ public final class Enrolments {
     CompletableFuture<Invitation> result =
         core.loop.call(
             () -> {
-              core.signInOf(credential);
+              bearers.signInOf(credential);
               return arrival
                   .waitFor(core.directory.checkMajority())
                   .thenCompose(this::presentAt)
                   .thenCompose(
                       now ->
-                          signIns
+                          bearers
                               .judge(credential, Need.INVITE)
                               .thenApply(
                                   admin ->

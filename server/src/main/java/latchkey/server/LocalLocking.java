@@ -62,10 +62,12 @@ public final class LocalLocking {
   private static final long GROUP_TIMES_DIFFER_MS = 5000;
 
   private final Core core;
+  private final Bearers bearers;
   private final SignIns signIns;
 
-  LocalLocking(Core core, SignIns signIns) {
+  LocalLocking(Core core, Bearers bearers, SignIns signIns) {
     this.core = core;
+    this.bearers = bearers;
     this.signIns = signIns;
   }
 
@@ -87,7 +89,7 @@ public final class LocalLocking {
   /** Who asks, by a sign-in or by a job's key, since no key signs in past the ceiling. */
   private SignIn authorOf(String credential) {
     Optional<JobKey> key = JobKey.parse(credential);
-    return key.isPresent() ? signIns.trade(key) : core.signInOf(credential);
+    return key.isPresent() ? signIns.trade(key) : bearers.signInOf(credential);
   }
 
   /**

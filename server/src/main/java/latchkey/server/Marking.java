@@ -53,14 +53,14 @@ public final class Marking {
           .formatted(OwnMarks.MOST_IN_A_DAY);
 
   private final Core core;
-  private final SignIns signIns;
+  private final Bearers bearers;
   private final Changes changes;
   private final Executor worker;
 
-  Marking(Core core, SignIns signIns, Changes changes, Executor worker) {
+  Marking(Core core, Bearers bearers, Changes changes, Executor worker) {
     this.worker = worker;
     this.core = core;
-    this.signIns = signIns;
+    this.bearers = bearers;
     this.changes = changes;
   }
 
@@ -102,7 +102,7 @@ public final class Marking {
 
   private CompletableFuture<Boolean> auditIfWidened(
       String credential, String requestId, List<Mark> marks, Saved saved, long knownIndex) {
-    SignIn by = core.signInOf(credential);
+    SignIn by = bearers.signInOf(credential);
     Subject author = Subject.principal(by.principal());
     Marks.Standing standing = core.view().marks().standings().get(author.id());
     if (standing == null
@@ -146,11 +146,11 @@ public final class Marking {
     if (targets.stream().noneMatch(this::needsTheLatest)) {
       return completedFuture(Resolved.asNamed(targets));
     }
-    SignIn by = core.signInOf(credential);
+    SignIn by = bearers.signInOf(credential);
     if (!Feature.GUARDED_CHANGES.isOnAt(core.mirror.level())) {
       return changes
           .latest(arrival)
-          .thenCompose(_ -> signIns.judge(credential, Resolved.needFor(targets), "change", source))
+          .thenCompose(_ -> bearers.judge(credential, Resolved.needFor(targets), "change", source))
           .thenApplyAsync(_ -> Resolved.in(core.view(), targets), worker);
     }
     var question = new Proposal.Resolve(by, Proposal.Origin.idOf(by, requestId), targets);
@@ -159,7 +159,7 @@ public final class Marking {
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure != null) {
-                signIns.auditRefusal(credential, "change", source, Refused.reasonOf(failure));
+                bearers.auditRefusal(credential, "change", source, Refused.reasonOf(failure));
               }
             },
             worker);

@@ -52,16 +52,16 @@ public final class Roster {
   private static final int LIST_ATTEMPTS = 3;
 
   private final Core core;
-  private final SignIns signIns;
+  private final Bearers bearers;
   private final LineCache cache;
   private final Layout founded;
 
   /** A cursor's places: those that the cluster was founded with, and then all that it may gain. */
   private final List<Layout.Shard> shards;
 
-  Roster(Core core, SignIns signIns, LineCache cache) {
+  Roster(Core core, Bearers bearers, LineCache cache) {
     this.core = core;
-    this.signIns = signIns;
+    this.bearers = bearers;
     this.cache = cache;
     founded = new Layout(core.around.layout().regions());
     shards =
@@ -205,7 +205,7 @@ public final class Roster {
     CompletableFuture<T> result =
         core.loop
             .call(() -> core.lease.require(Core.HOLD_MS))
-            .thenApply(_ -> signIns.authenticate(credential, need))
+            .thenApply(_ -> bearers.authenticate(credential, need))
             .thenComposeAsync(_ -> work.get(), core.loop);
     return core.audited(result, _ -> stake, event, _ -> List.of(), fields);
   }
@@ -222,7 +222,7 @@ public final class Roster {
   }
 
   private String signInId(String credential) {
-    return core.signInOf(credential).subject().id();
+    return bearers.signInOf(credential).subject().id();
   }
 
   private LoginCursor cursor(LoginQuery query, String after) {

@@ -48,7 +48,8 @@ public final class ApiServer implements AutoCloseable {
     endpoints.addAll(reads.all());
     endpoints.addAll(new EnrolmentEndpoints(broker).all());
     var sso =
-        new SsoEndpoints(provider.map(it -> broker.singleSignOn(it, ForkJoinPool.commonPool())));
+        new SsoEndpoints(
+            provider.map(it -> broker.identities().singleSignOn(it, ForkJoinPool.commonPool())));
     endpoints.addAll(sso.all());
     endpoints.addAll(new CredentialEndpoints(broker, sso).all());
     endpoints.addAll(new LoginEndpoints(broker).all());

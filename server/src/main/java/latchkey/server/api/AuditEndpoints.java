@@ -67,7 +67,7 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
             "/v1/audit",
             call ->
                 broker
-                    .signIns()
+                    .bearers()
                     .judge(call.bearer(), Need.READ, EVENT, call.source())
                     .thenComposeAsync(admin -> search(admin, call))));
   }

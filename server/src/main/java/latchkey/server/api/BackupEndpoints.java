@@ -24,7 +24,7 @@ record BackupEndpoints(Broker broker, String cluster) {
 
   private CompletableFuture<Reply> begin(Call call) {
     return broker
-        .signIns()
+        .bearers()
         .judgeAdmin(call.bearer(), EVENT, call.source())
         .thenCompose(by -> broker.backups().begin(by, cluster, call.source()))
         .thenApplyAsync(BackupEndpoints::describe);
@@ -32,7 +32,7 @@ record BackupEndpoints(Broker broker, String cluster) {
 
   private CompletableFuture<Reply> piece(Call call) {
     return broker
-        .signIns()
+        .bearers()
         .judgeAdmin(call.bearer(), EVENT, call.source())
         .thenCompose(
             _ -> {

@@ -133,7 +133,7 @@ final class ChangeEndpoints implements AutoCloseable {
 
   private boolean mayMark(Call call) {
     try {
-      broker.signIns().authenticate(call.bearer(), Need.MARK);
+      broker.bearers().authenticate(call.bearer(), Need.MARK);
       return true;
     } catch (Refused _) {
       return false;
@@ -149,7 +149,7 @@ final class ChangeEndpoints implements AutoCloseable {
 
   private int admit(Call call, Need need, int bodyLimit) {
     try {
-      broker.signIns().admit(call.bearer(), need, "change", call.source());
+      broker.bearers().admit(call.bearer(), need, "change", call.source());
       return bodyLimit;
     } catch (Refused refused) {
       throw Bodies.withOutcome(refused);
@@ -283,7 +283,7 @@ final class ChangeEndpoints implements AutoCloseable {
         .thenCompose(
             basis ->
                 broker
-                    .signIns()
+                    .bearers()
                     .judge(call.bearer(), need, "change", call.source())
                     .thenCompose(by -> ground(basis, by, need)));
   }
@@ -415,7 +415,7 @@ final class ChangeEndpoints implements AutoCloseable {
 
   private CompletableFuture<Reply> locks(Call call) {
     return broker
-        .signIns()
+        .bearers()
         .judge(call.bearer(), Need.READ_LOCKS)
         .thenCompose(by -> locks(by, subjectIn(call.query())));
   }

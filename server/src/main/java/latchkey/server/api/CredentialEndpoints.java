@@ -52,6 +52,7 @@ record CredentialEndpoints(Broker broker, SsoEndpoints sso) {
     String key = fields.get("key");
     if (key == null) {
       return broker
+          .identities()
           .signIns()
           .withCode(
               Specs.required(fields.get("user"), "user"),
@@ -69,7 +70,8 @@ record CredentialEndpoints(Broker broker, SsoEndpoints sso) {
     if (fields.size() > 1) {
       throw Refused.invalid("Give either a key, or a user with a password and a code.");
     }
-    return tellingOfACut(broker.signIns().withKey(key, call.source()), Refusal.BAD_CREDENTIALS);
+    return tellingOfACut(
+        broker.identities().signIns().withKey(key, call.source()), Refusal.BAD_CREDENTIALS);
   }
 
   /** Two requests without an id must not pass for retries of each other, and share a code. */

@@ -26,7 +26,8 @@ record EnrolmentEndpoints(Broker broker) {
         Endpoint.post("/v1/invitations", _ -> Bodies.SMALL_BYTES, this::invite),
         Endpoint.get(
             "/v1/invitation",
-            call -> broker.enrolments().check(call.bearer()).thenApplyAsync(this::reply)),
+            call ->
+                broker.identities().enrolments().check(call.bearer()).thenApplyAsync(this::reply)),
         Endpoint.post(
             "/v1/enrolments", _ -> Bodies.SMALL_BYTES, call -> Bodies.replyToChange(enrol(call))));
   }
@@ -35,6 +36,7 @@ record EnrolmentEndpoints(Broker broker) {
     String credential = call.bearer();
     String user = StreamedJson.strings(call.body(), List.of("user")).get("user");
     return broker
+        .identities()
         .enrolments()
         .invite(
             credential, Specs.required(user, "user"), call.source(), Bodies.arrival(call, broker))
@@ -51,6 +53,7 @@ record EnrolmentEndpoints(Broker broker) {
             Specs.required(fields.get("totp_secret"), "totp_secret"),
             Specs.required(fields.get("code"), "code"));
     return broker
+        .identities()
         .enrolments()
         .enrol(invitation, choice, call.source())
         .thenApplyAsync(saved -> new ChangeReply(Outcome.SAVED, saved.index(), null, null));

@@ -26,7 +26,7 @@ record GrowthEndpoints(Broker broker) {
         Endpoint.post(
             "/v1/growths",
             call -> {
-              broker.signIns().admitAdmin(call.bearer(), "grow", call.source());
+              broker.bearers().admitAdmin(call.bearer(), "grow", call.source());
               return Bodies.SMALL_BYTES;
             },
             call -> CompletableFuture.completedFuture(call).thenComposeAsync(this::grow)));
@@ -46,7 +46,7 @@ record GrowthEndpoints(Broker broker) {
     int region = indexOf(request.region());
     List<Growth.Address> addresses = addresses(region, request.shards());
     return broker
-        .signIns()
+        .bearers()
         .judgeAdmin(call.bearer(), "grow", call.source())
         .thenCompose(
             by ->

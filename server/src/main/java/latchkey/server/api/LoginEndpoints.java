@@ -35,12 +35,12 @@ record LoginEndpoints(Broker broker) {
             // Judged before the body is looked at, so that only an admin learns whether a device
             // exists.
             call -> {
-              broker.signIns().admitAdmin(call.bearer(), "close_line", call.source());
+              broker.bearers().admitAdmin(call.bearer(), "close_line", call.source());
               return Bodies.SMALL_BYTES;
             },
             call ->
                 broker
-                    .signIns()
+                    .bearers()
                     .judgeAdmin(call.bearer(), "close_line", call.source())
                     .thenComposeAsync(_ -> close(call))));
   }

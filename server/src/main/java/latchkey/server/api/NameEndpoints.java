@@ -29,13 +29,13 @@ record NameEndpoints(Broker broker) {
         Endpoint.post(
             "/v1/closed-names",
             call -> {
-              broker.signIns().admitAdmin(call.bearer(), Closes.EVENT, call.source());
+              broker.bearers().admitAdmin(call.bearer(), Closes.EVENT, call.source());
               return CLOSE_BYTES;
             },
             call ->
                 Bodies.replyToChange(
                     broker
-                        .signIns()
+                        .bearers()
                         .judgeAdmin(call.bearer(), Closes.EVENT, call.source())
                         .thenComposeAsync(by -> close(by, call)))));
   }
@@ -45,7 +45,7 @@ record NameEndpoints(Broker broker) {
       throw Refused.invalid("This list takes no parameters.");
     }
     return broker
-        .signIns()
+        .bearers()
         .judge(call.bearer(), Need.READ)
         .thenCompose(_ -> broker.changes().closes().list())
         .thenApplyAsync(

@@ -21,12 +21,12 @@ record PolicyEndpoints(Broker broker) {
         Endpoint.post(
             "/v1/explanations",
             call -> {
-              broker.signIns().authenticate(call.bearer(), Need.READ);
+              broker.bearers().authenticate(call.bearer(), Need.READ);
               return BODY_BYTES;
             },
             call ->
                 broker
-                    .signIns()
+                    .bearers()
                     .judge(call.bearer(), Need.READ)
                     .thenApplyAsync(_ -> explain(call))));
   }

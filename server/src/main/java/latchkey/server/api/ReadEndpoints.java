@@ -267,13 +267,13 @@ final class ReadEndpoints implements AutoCloseable {
 
   private CompletableFuture<Reader> judge(Call call, Need need) {
     return broker
-        .signIns()
+        .bearers()
         .judge(call.bearer(), need, EVENT, call.source())
         .thenApply(this::reader);
   }
 
   private CompletableFuture<Reader> judge(Call call) {
-    return broker.signIns().judge(call.bearer()).thenApply(this::reader);
+    return broker.bearers().judge(call.bearer()).thenApply(this::reader);
   }
 
   private Reader reader(SignIn by) {

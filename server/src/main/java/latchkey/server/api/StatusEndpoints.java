@@ -54,7 +54,7 @@ record StatusEndpoints(
 
   private CompletableFuture<Reply> cluster(Call call) {
     return broker
-        .signIns()
+        .bearers()
         .judge(call.bearer())
         .thenCompose(_ -> broker.survey().thenCombineAsync(holders(), this::picture));
   }

@@ -21,7 +21,7 @@ record UpgradeEndpoints(Broker broker) {
         Endpoint.post(
             "/v1/upgrades",
             call -> {
-              broker.signIns().admitAdmin(call.bearer(), "upgrade", call.source());
+              broker.bearers().admitAdmin(call.bearer(), "upgrade", call.source());
               return Bodies.SMALL_BYTES;
             },
             call -> CompletableFuture.completedFuture(call).thenComposeAsync(this::upgrade)));
@@ -30,7 +30,7 @@ record UpgradeEndpoints(Broker broker) {
   private CompletableFuture<Reply> upgrade(Call call) {
     boolean dryRun = Bodies.read(call.body(), UpgradeRequest.class).dryRun();
     return broker
-        .signIns()
+        .bearers()
         .judgeAdmin(call.bearer(), "upgrade", call.source())
         .thenCompose(
             by ->

@@ -78,7 +78,11 @@ public final class History {
     String id = "request-" + code.requestId();
     var attempt =
         server.ask(
-            broker -> broker.signIns().withCode(code.engineer(), password, digits, id, source),
+            broker ->
+                broker
+                    .identities()
+                    .signIns()
+                    .withCode(code.engineer(), password, digits, id, source),
             _ -> SIGNED_IN);
     codeSignIns.add(new CodeSignIn(code, attempt));
     return attempt;

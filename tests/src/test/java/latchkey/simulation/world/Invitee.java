@@ -20,7 +20,8 @@ public record Invitee(World world, Invitation invitation, String password, Strin
 
   public static Attempt<Invitation> invite(Server server, String credential, String user) {
     return server.askDated(
-        (broker, arrival) -> broker.enrolments().invite(credential, user, "desk", arrival),
+        (broker, arrival) ->
+            broker.identities().enrolments().invite(credential, user, "desk", arrival),
         _ -> Outcome.DONE);
   }
 
@@ -38,7 +39,7 @@ public record Invitee(World world, Invitation invitation, String password, Strin
     var choice = new Enrolments.Choice("enrolment", password, codeSecret, code(steps));
     String text = invitation.text(Population.KEYRING);
     return server.ask(
-        broker -> broker.enrolments().enrol(text, choice, "home"), _ -> Outcome.SAVED);
+        broker -> broker.identities().enrolments().enrol(text, choice, "home"), _ -> Outcome.SAVED);
   }
 
   public Outcome signInAt(Server server, int steps) {
@@ -47,6 +48,7 @@ public record Invitee(World world, Invitation invitation, String password, Strin
         .ask(
             broker ->
                 broker
+                    .identities()
                     .signIns()
                     .withCode(invitation.user(), password, code(steps), requestId, "home"),
             _ -> Outcome.SIGNED_IN)

@@ -237,7 +237,8 @@ public final class Server extends Node {
   }
 
   public Attempt<SignedIn> signIn(JobKey key) {
-    return ask(broker -> broker.signIns().withKey(key.text(), "job"), _ -> Outcome.SIGNED_IN);
+    return ask(
+        broker -> broker.identities().signIns().withKey(key.text(), "job"), _ -> Outcome.SIGNED_IN);
   }
 
   /**

@@ -47,6 +47,6 @@ public record SignOn(String proof) {
   }
 
   private static SingleSignOn at(Broker broker) {
-    return broker.singleSignOn(PROVIDER, Runnable::run);
+    return broker.identities().singleSignOn(PROVIDER, Runnable::run);
   }
 }
