@@ -55,6 +55,7 @@ NEEDS = {
     "AuditIT": Need(8, 55),
     "LocalLockIT": Need(8, 70),
     "PowerLossIT": Need(8, 55),
+    "StandInIT": Need(8, 180),
     "ExportIT": Need(8, 45),
     "LabCommandIT": Need(8, 45),
     "DemoIT": Need(8, 40),

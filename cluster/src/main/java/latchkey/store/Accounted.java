@@ -1,9 +1,9 @@
 package latchkey.store;
 
 /**
- * A shard has taken a batch of session records.
+ * A shard has taken a batch of session records. Each list has places in the batch.
  *
- * @param misplaced the places in the batch of those whose device is not on this shard, or whose
- *     line does not fit the device's present record
+ * @param misplaced their devices are not this shard's, or have other records by now
+ * @param unexplained their sessions may be those of logins that a stand-in keeps
  */
-public record Accounted(long[] misplaced) {}
+public record Accounted(long[] misplaced, long[] unexplained) {}

@@ -47,6 +47,28 @@ record Home(
     return device;
   }
 
+  /** Null unless there is such a device, and this shard has what that region keeps for it. */
+  @Nullable Device device(String name, StandIn by) {
+    return by.region() == region && !hasLeft.test(name)
+        ? mirror.view().estate().devices().get(name)
+        : null;
+  }
+
+  Device require(String name, StandIn by) {
+    Device device = device(name, by);
+    if (device == null) {
+      throw outdated();
+    }
+    return device;
+  }
+
+  /** Null unless this shard judges the line. */
+  @Nullable Device deviceOf(Line line) {
+    return line.standIn() < 0
+        ? device(line.device())
+        : device(line.device(), new StandIn(line.standIn()));
+  }
+
   /** A server with an older inventory may name the line as no later command will. */
   void requireFitting(Line line) {
     if (!line.fits(Place.of(require(line.device())))) {

@@ -2,6 +2,7 @@ package latchkey.store;
 
 import java.util.Optional;
 import latchkey.model.Refusal;
+import latchkey.wire.Since;
 
 /**
  * Whether commands may run on a line.
@@ -9,5 +10,11 @@ import latchkey.model.Refusal;
  * @param refusal empty if they may
  * @param markIndex the marks up to this index were taken into account
  * @param liveForMs until its last login expires
+ * @param offered it has no login, but a stand-in has lately offered its name
  */
-public record LineSummary(Optional<Refusal> refusal, long markIndex, long liveForMs) {}
+public record LineSummary(
+    Optional<Refusal> refusal, long markIndex, long liveForMs, @Since(5) boolean offered) {
+  public LineSummary(Optional<Refusal> refusal, long markIndex, long liveForMs) {
+    this(refusal, markIndex, liveForMs, false);
+  }
+}

@@ -3,6 +3,7 @@ package latchkey.store;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import latchkey.feed.View;
 import latchkey.model.Line;
@@ -53,6 +54,11 @@ sealed interface Lines permits FirstLevelLines, CountedLines, NamedLines {
   /** The number of the name that this token should log in with. */
   long nameFor(Minted token, long nowMs);
 
+  /** The same, where a region may stand in. None does below feature level 5. */
+  default long nameFor(Minted token, Optional<StandIn> standIn, long nowMs) {
+    return nameFor(token, nowMs);
+  }
+
   /** A token has been minted that lasts so long. */
   default void minted(long lifetimeMs) {}
 
@@ -64,6 +70,11 @@ sealed interface Lines permits FirstLevelLines, CountedLines, NamedLines {
    * @param given the number that came with it
    */
   boolean admits(Line line, Minted token, long mint, long given);
+
+  /** The same, where a region may stand in. */
+  default boolean admits(Line line, Tokens.Unspent token) {
+    return admits(line, token.minted(), token.number(), token.nameNumber());
+  }
 
   /** {@code budget} is 0 if the sender did not say. */
   void open(Line line, Opening opening, int budget);

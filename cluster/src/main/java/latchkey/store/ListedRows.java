@@ -28,7 +28,7 @@ import latchkey.store.shells.Whereabouts;
 import latchkey.store.tables.Lists;
 
 /** The rows that a listing shows for one entry. Where it is unsure, it shows too much. */
-record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, int region) {
+record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, Home home) {
   List<UnnamedRow> of(Note note, EntryTable table) {
     Line line = note.line();
     Place place = estate().lastPlaceOf(line.device());
@@ -53,7 +53,7 @@ record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, int region) {
             0,
             revoked,
             unasked,
-            Seen.inRegion(region, judge.nowMs(), revoked, 0),
+            Seen.inRegion(home.region(), judge.nowMs(), revoked, 0),
             whereIs(line, note.sinceIndex()),
             revoked && alone,
             List.of()));
@@ -64,11 +64,14 @@ record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, int region) {
     Line line = log.line();
     List<Row> good = goodRowsOf(log);
     // Once a record is renamed or moved, its box's later logins are on other lines.
-    boolean allHit = good.isEmpty() && !hasANewerRecord(log);
+    boolean allHit = good.isEmpty() && !hasANewerRecord(log) && !isAlsoAtItsHome(line);
     boolean denied = line.kind() == LineKind.UNASKED ? allHit : judge.isBarred(log);
     var seen =
         Seen.inRegion(
-            region, judge.nowMs(), denied || judge.mayHaveARevokedShell(log), log.fingerprint());
+            home.region(),
+            judge.nowMs(),
+            denied || judge.mayHaveARevokedShell(log),
+            log.fingerprint());
     var rows = new ArrayList<Record>();
     for (Row row : log.rows()) {
       boolean revoked = isHit(log, row) || judge.mayBeHit(log, row);
@@ -191,6 +194,13 @@ record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, int region) {
   private boolean isHitOtherwise(Line line, long index) {
     return locks.against(estate().underItsPresentRecord(line)) != null
         || judge.hitsItsBox(line, index);
+  }
+
+  /** A stand-in does not know which good logins the device's own region has on the same line. */
+  private boolean isAlsoAtItsHome(Line line) {
+    return line.standIn() < 0
+        && home.device(line.device()) == null
+        && estate().devices().get(line.device()) != null;
   }
 
   private boolean hasANewerRecord(LineLog log) {

@@ -29,6 +29,7 @@ import latchkey.store.logins.LoginBook;
 import latchkey.store.logins.Offers;
 import latchkey.store.logins.Opening;
 import latchkey.store.logins.SessionRecord;
+import latchkey.store.logins.StandInOffers;
 import latchkey.store.logins.Upkeep;
 import latchkey.store.shells.Cargo;
 import latchkey.store.shells.Loss;
@@ -75,7 +76,10 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
     return new LineSummary(
         Optional.ofNullable(verdict.refusal()),
         mirror.index(),
-        Math.max(0, verdict.untilMs() - nowMs));
+        Math.max(0, verdict.untilMs() - nowMs),
+        verdict.refusal() == Refusal.NO_LOGIN
+            && line.standIn() >= 0
+            && new StandInOffers(book, nowMs).has(line));
   }
 
   @Override
@@ -115,6 +119,16 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
   }
 
   @Override
+  public long nameFor(Minted token, Optional<StandIn> standIn, long nowMs) {
+    if (standIn.isEmpty()) {
+      return nameFor(token, nowMs);
+    }
+    Device device = home.require(token.device(), standIn.get());
+    home.enforcedLocks().checkClear(token.signIn().principal(), token.device());
+    return new StandInOffers(book, nowMs).nameFor(token, device, standIn.get().region()).number();
+  }
+
+  @Override
   public void minted(long lifetimeMs) {
     upkeep.tokensLast(lifetimeMs);
   }
@@ -130,6 +144,24 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
   @Override
   public boolean admits(Line line, Minted token, long mint, long given) {
     home.requireFitting(line);
+    return takes(line, token, mint, given);
+  }
+
+  @Override
+  public boolean admits(Line line, Tokens.Unspent token) {
+    if (token.standIn().isEmpty()) {
+      return admits(line, token.minted(), token.number(), token.nameNumber()) && line.standIn() < 0;
+    }
+    StandIn standIn = token.standIn().get();
+    Device device = home.require(line.device(), standIn);
+    if (!line.fits(Place.of(device))) {
+      throw Home.outdated();
+    }
+    return standIn.mayKeep(line, device.platform())
+        && takes(line, token.minted(), token.number(), token.nameNumber());
+  }
+
+  private boolean takes(Line line, Minted token, long mint, long given) {
     // A tag that has been retired since the mint stays so, and gives no rights to ask with.
     boolean asOffered = LoginName.isTag(given) && line.number() == given;
     return (asOffered && line.kind() == LineKind.UNASKED) || book.admits(line, token, mint);
@@ -145,7 +177,8 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
   @Override
   public Object apply(StoreCommand command, long newestMint, long nowMs) {
     return switch (command) {
-      case StoreCommand.Account(List<SessionRecord> records) -> account(records, nowMs);
+      case StoreCommand.Account(List<SessionRecord> records, boolean copies) ->
+          copies ? accountCopies(records, nowMs) : account(records, nowMs);
       case StoreCommand.Close close -> close(close, nowMs);
       case StoreCommand.Inspect(Line line) -> inspect(line, nowMs);
       case StoreCommand.Exec(Line line, Prefix address, _, _) -> {
@@ -254,18 +287,26 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
     return FrozenPart.ofLongs(0);
   }
 
+  private Accounted accountCopies(List<SessionRecord> records, long nowMs) {
+    records.stream()
+        .filter(it -> book.table().get(LineLog.class, it.line()) != null)
+        .forEach(it -> book.account(it, nowMs));
+    return new Accounted(new long[0], new long[0]);
+  }
+
   private Accounted account(List<SessionRecord> records, long nowMs) {
+    LongStream.Builder unexplained = LongStream.builder();
     LongStream.Builder misplaced = LongStream.builder();
     for (int at = 0; at < records.size(); at++) {
       Line line = records.get(at).line();
-      Device device = home.device(line.device());
-      if (device != null && line.fits(Place.of(device))) {
-        book.account(records.get(at), nowMs);
-      } else {
+      Device device = home.deviceOf(line);
+      if (device == null || !line.fits(Place.of(device))) {
         misplaced.add(at);
+      } else if (book.account(records.get(at), nowMs)) {
+        unexplained.add(at);
       }
     }
-    return new Accounted(misplaced.build().toArray());
+    return new Accounted(misplaced.build().toArray(), unexplained.build().toArray());
   }
 
   private Done close(StoreCommand.Close close, long nowMs) {

@@ -93,7 +93,7 @@ final class NamedListing {
 
   /** Gives the place of the first row for which there is no room, if there is one. */
   private int add(Entry entry, int from) {
-    var rows = new ListedRows(judge, home.localLocks().get(), query, home.region());
+    var rows = new ListedRows(judge, home.localLocks().get(), query, home);
     List<?> all =
         switch (entry) {
           case LineLog log -> rows.of(judge.afterCloses(log));

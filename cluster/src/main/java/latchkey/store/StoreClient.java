@@ -23,7 +23,6 @@ import latchkey.model.Minted;
 import latchkey.model.Refusal;
 import latchkey.model.SignIn;
 import latchkey.model.Target;
-import latchkey.store.logins.SessionRecord;
 import latchkey.store.shells.Bequest;
 import latchkey.store.shells.Loss;
 
@@ -123,8 +122,8 @@ public final class StoreClient {
 
   /** A batch that is sent twice counts once. */
   public CompletableFuture<Accounted> account(
-      long markIndex, List<SessionRecord> records, long timeoutMs) {
-    var request = new StoreRequest.Account(markIndex, new StoreCommand.Account(records));
+      long markIndex, StoreCommand.Account batch, long timeoutMs) {
+    var request = new StoreRequest.Account(markIndex, batch);
     return group.call(request, Accounted.class, timeoutMs);
   }
 

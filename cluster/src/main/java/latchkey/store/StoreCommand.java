@@ -52,6 +52,7 @@ public sealed interface StoreCommand {
    * receipt is forgotten.
    *
    * @param record its audit record, for a {@link Deposit}
+   * @param standIn the region that takes it in place of the device's own, if one does
    */
   record Mint(
       Digest hash,
@@ -59,10 +60,16 @@ public sealed interface StoreCommand {
       SignIn signIn,
       String device,
       long lifetimeMs,
-      @Since(3) Bytes record)
+      @Since(3) Bytes record,
+      @Since(5) Optional<StandIn> standIn)
       implements FromServer {
     public Mint(Digest hash, long serial, SignIn signIn, String device, long lifetimeMs) {
       this(hash, serial, signIn, device, lifetimeMs, Deposit.NO_RECORD);
+    }
+
+    public Mint(
+        Digest hash, long serial, SignIn signIn, String device, long lifetimeMs, Bytes record) {
+      this(hash, serial, signIn, device, lifetimeMs, record, Optional.empty());
     }
 
     /** The same for every attempt, as the token's id is. */
@@ -276,9 +283,17 @@ public sealed interface StoreCommand {
   @Since(4)
   record Diverged() implements StoreCommand {}
 
-  /** Gives {@link Accounted}. */
+  /**
+   * Gives {@link Accounted}.
+   *
+   * @param copies they are another region's, and count only on lines that this shard has
+   */
   @Since(5)
-  record Account(List<SessionRecord> records) implements StoreCommand {
+  record Account(List<SessionRecord> records, boolean copies) implements StoreCommand {
+    public Account(List<SessionRecord> records) {
+      this(records, false);
+    }
+
     public Account {
       if (records.size() > SessionRecord.MAX_PER_BATCH) {
         throw new IllegalArgumentException("too many records");

@@ -37,6 +37,7 @@ final class Tokens {
    * @param nameNumber that of the login name which came with it, or {@link #NO_NAME}
    * @param misused the requests that showed it with the wrong user or device. An edit of the
    *     inventory could otherwise make a copy of one the right one.
+   * @param standIn see {@link StoreCommand.Mint}
    */
   record Unspent(
       Digest hash,
@@ -44,15 +45,16 @@ final class Tokens {
       long number,
       long expiresAtMs,
       @Since(2) long nameNumber,
-      @Since(2) List<Digest> misused) {
+      @Since(2) List<Digest> misused,
+      @Since(5) Optional<StandIn> standIn) {
     Unspent misusedBy(Digest request) {
       var all = new ArrayList<>(misused);
       all.add(request);
-      return new Unspent(hash, minted, number, expiresAtMs, nameNumber, List.copyOf(all));
+      return new Unspent(hash, minted, number, expiresAtMs, nameNumber, List.copyOf(all), standIn);
     }
 
     Unspent withNoName() {
-      return new Unspent(hash, minted, number, expiresAtMs, NO_NAME, misused);
+      return new Unspent(hash, minted, number, expiresAtMs, NO_NAME, misused, standIn);
     }
   }
 
@@ -139,10 +141,17 @@ final class Tokens {
     if (refusal != null || unspent.size() >= MAX_UNSPENT) {
       throw new Refused(refusal != null ? refusal : Refusal.OVERLOADED);
     }
-    long name = lines.get().nameFor(minted, nowMs);
+    long name = lines.get().nameFor(minted, mint.standIn(), nowMs);
     lines.get().minted(mint.lifetimeMs());
     var token =
-        new Unspent(mint.hash(), minted, ++lastNumber, nowMs + mint.lifetimeMs(), name, List.of());
+        new Unspent(
+            mint.hash(),
+            minted,
+            ++lastNumber,
+            nowMs + mint.lifetimeMs(),
+            name,
+            List.of(),
+            mint.standIn());
     keep(token);
     return new Issued(token.expiresAtMs(), name);
   }
@@ -328,7 +337,9 @@ final class Tokens {
             nowMs,
             redeem.sender().map(Sender::request),
             token.misused(),
-            refusal == Refusal.BARRED ? lines.get().nameFor(token.minted(), nowMs) : 0,
+            refusal == Refusal.BARRED
+                ? lines.get().nameFor(token.minted(), token.standIn(), nowMs)
+                : 0,
             refusal == null ? attributesOf(redeem) : Redemption.NO_ATTRIBUTES,
             refusal == null && line.isOverRadius() && Feature.LOGIN_NAMES.isOnAt(mirror.level())
                 ? RadiusSession.originOf(token.minted())
@@ -345,9 +356,7 @@ final class Tokens {
     if (refusal != null || redeem.locked().isPresent()) {
       return redeem.locked().orElse(refusal);
     }
-    return lines.get().admits(redeem.line(), token.minted(), token.number(), token.nameNumber())
-        ? null
-        : Refusal.BARRED;
+    return lines.get().admits(redeem.line(), token) ? null : Refusal.BARRED;
   }
 
   /** It passed the marks at its mint, so they matter only if one may have hit its line since. */

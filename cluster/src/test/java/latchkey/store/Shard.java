@@ -71,7 +71,9 @@ final class Shard {
               ? Minted.serialFor(signIn, device.name(), serials << Integer.SIZE)
               : serials;
       task = "task " + serial;
-      var mint = new StoreCommand.Mint(hash(), serial, signIn, device.name(), LIFETIME_MS);
+      var mint =
+          new StoreCommand.Mint(
+              hash(), serial, signIn, device.name(), LIFETIME_MS, Deposit.NO_RECORD, standIn);
       given = ((Issued) state.apply(mint)).number();
       line = lineUnder(given, JUMP_HOST);
     }
@@ -187,6 +189,7 @@ final class Shard {
   long nowMs = 1_800_000_000_000L;
   long loginLifetimeMs = LIFETIME_MS;
   int budget = 1_000_000;
+  Optional<StandIn> standIn = Optional.empty();
   String boxInNetwork = "198.51.100.1";
   boolean requireMessageAuthenticator = true;
   private long serials;

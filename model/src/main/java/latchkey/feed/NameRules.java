@@ -219,7 +219,9 @@ public final class NameRules {
 
   private boolean isCurrent(LoginName name, Minted token) {
     return name.isOfASignIn()
-        ? token.namesItsSignIn() && name.equals(signInName(token))
+        ? token.namesItsSignIn()
+            && name.equals(
+                name.standIn() < 0 ? signInName(token) : signInName(token).heldIn(name.standIn()))
         : isStanding(name, token.device());
   }
 

@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import latchkey.feed.View;
 import latchkey.model.ArgumentLists;
-import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Layout;
 import latchkey.model.Line;
@@ -96,13 +95,12 @@ public final class Authorizer {
     }
     if (!oldWillDo && live.isOld(nowMs)) {
       // The read renews the entry or drops it.
-      return core.failingAfter(
-              SECOND_OPINION_MS, Refusal.NO_STORE, readsOf(asker.device()).read(line))
+      return core.failingAfter(SECOND_OPINION_MS, Refusal.NO_STORE, readsOf(asker).read(line))
           .handle((_, _) -> asker)
           .thenCompose(_ -> authorize(asker, command, true));
     }
     if (live.claimRefresh(nowMs)) {
-      readsOf(asker.device()).refresh(line);
+      readsOf(asker).refresh(line);
     }
     return completedFuture(audited(asker, command, byRules(rights, command)));
   }
@@ -191,7 +189,7 @@ public final class Authorizer {
       return counted.countInTurn(asker, id, startMs);
     }
     return naming
-        .whileUnchanged(asker, () -> readsOf(asker.device()).read(line))
+        .whileUnchanged(asker, () -> readsOf(asker).read(line))
         .thenApply(
             summary ->
                 summary.refusal().isEmpty() && !naming.hasARecord(asker)
@@ -208,9 +206,10 @@ public final class Authorizer {
     return core.foresight.estate().rights(line.user(), line.device());
   }
 
-  private LineReads readsOf(Device device) {
+  private LineReads readsOf(Asker asker) {
     return reads.computeIfAbsent(
-        core.around.layout().homeOf(device), it -> new LineReads(core, core.shard(it), cache));
+        core.around.layout().holderOf(asker.device(), asker.line()),
+        it -> new LineReads(core, core.shard(it), cache));
   }
 
   static Authorization byLine(
@@ -241,13 +240,13 @@ public final class Authorizer {
   }
 
   /**
-   * For a name that is not current here. The shard that offered it may have newer marks, or a good
-   * login under it from before the upgrade.
+   * For a name that is not current here. The shard that offered it may have newer marks or a good
+   * login under it, or may be a stand-in.
    */
   private CompletableFuture<Authorization> lookUpAtHome(Asker asker, long startMs) {
     Line line = asker.line();
     return naming
-        .whileUnchanged(asker, () -> readsOf(asker.device()).read(line))
+        .whileUnchanged(asker, () -> readsOf(asker).read(line))
         .thenCompose(
             summary ->
                 core.progress
@@ -256,7 +255,9 @@ public final class Authorizer {
                         startMs + Core.HOLD_MS - core.loop.monotonicMs())
                     .thenApply(
                         caughtUp ->
-                            summary.refusal().isEmpty() || hasACurrentName(line)
+                            summary.refusal().isEmpty()
+                                    || summary.offered()
+                                    || hasACurrentName(line)
                                 ? lookUp(line)
                                 : new Authorization.Deny(
                                     caughtUp ? Refusal.BARRED : Refusal.NO_LEASE)));

@@ -190,7 +190,8 @@ final class LineCache {
     Device device = core.view().estate().devices().get(line.device());
     return Feature.LOGIN_NAMES.isOnAt(core.mirror.level())
         && device != null
-        && device.region().equals(core.around.self().region());
+        && core.around.layout().holderOf(device, line).region()
+            == core.around.layout().indexOf(core.around.self().region());
   }
 
   private boolean isLocked(Line line) {

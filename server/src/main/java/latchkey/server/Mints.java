@@ -25,6 +25,7 @@ import latchkey.runtime.Throttle;
 import latchkey.store.Deposit;
 import latchkey.store.Issued;
 import latchkey.store.MintGate;
+import latchkey.store.StandIn;
 import latchkey.store.StoreCommand;
 import latchkey.wire.Bytes;
 import latchkey.wire.Feature;
@@ -35,10 +36,12 @@ public final class Mints {
   /**
    * A token that its shard has committed, and the name to log in with.
    *
-   * @param standingUser the name that takes every token of its principal; empty below level 5
+   * @param standingUser the name that takes every token of its principal; empty below level 5. A
+   *     stand-in's token works under no such name, so then this is its own
+   * @param standIn the region that keeps the token in place of the device's own, or empty
    */
   public record MintedToken(
-      Token token, String id, String user, long expiresAtMs, String standingUser) {}
+      Token token, String id, String user, long expiresAtMs, String standingUser, String standIn) {}
 
   private static final long TIMEOUT_MS = 2500;
 
@@ -48,20 +51,25 @@ public final class Mints {
   private final Core core;
   private final Throttle throttle;
   private final Naming naming;
+  private final StandIns standIns;
 
   Mints(Core core) {
     this.core = core;
     naming = new Naming(core);
+    standIns = new StandIns(core);
     throttle = core.pressure.regionalThrottle(MintGate.LIMITS);
   }
 
   public CompletableFuture<MintedToken> mint(String credential, String device, String source) {
-    return mint(credential, device, source, Runnable::run);
+    return mint(credential, device, false, source, Runnable::run);
   }
 
-  /** Whatever does not need the loop runs on the caller's {@code thread}. */
+  /**
+   * Whatever does not need the loop runs on the caller's {@code thread}. With {@code mayStandIn},
+   * this region keeps the token if the device's own does not answer.
+   */
   public CompletableFuture<MintedToken> mint(
-      String credential, String device, String source, Executor thread) {
+      String credential, String device, boolean mayStandIn, String source, Executor thread) {
     SignIn signIn = SignIn.verify(credential, core.keyring).orElse(null);
     String name = Names.fold(device);
     String[] fields = {
@@ -71,7 +79,7 @@ public final class Mints {
       core.auditRefusal(Refusal.BAD_SIGN_IN, "mint", fields);
       return failedFuture(new CompletionException(new Refused(Refusal.BAD_SIGN_IN)));
     }
-    var request = new Request(signIn, name, fields, thread);
+    var request = new Request(signIn, name, mayStandIn, fields, thread);
     return request
         .inTurn()
         .thenCompose(issue -> issue.recorded().thenApply(_ -> issue.token()))
@@ -81,6 +89,15 @@ public final class Mints {
                 request.failed(Refused.reasonOf(failure));
               }
             });
+  }
+
+  /** The region that serves the device, if that is one for which this region could stand in. */
+  public Optional<String> otherRegionOf(String device) {
+    Layout layout = core.around.layout();
+    return Optional.ofNullable(core.view().estate().devices().get(Names.fold(device)))
+        .map(layout::homeOf)
+        .filter(standIns::isAbroad)
+        .map(home -> layout.regions().get(home.region()).name());
   }
 
   /**
@@ -108,14 +125,18 @@ public final class Mints {
     final String deviceName;
     final String[] fields;
     final Executor thread;
+    final boolean mayStandIn;
     final long serial;
+    Optional<StandIn> standIn = Optional.empty();
     long latestMs;
     @Nullable Token token;
 
     /** The record that its attempts carried, if any did. */
     Bytes deposit = Deposit.NO_RECORD;
 
-    Request(SignIn signIn, String deviceName, String[] fields, Executor thread) {
+    Request(
+        SignIn signIn, String deviceName, boolean mayStandIn, String[] fields, Executor thread) {
+      this.mayStandIn = mayStandIn;
       this.thread = thread;
       this.signIn = signIn;
       this.deviceName = deviceName;
@@ -142,6 +163,8 @@ public final class Mints {
       return core.lease
           .require(Core.HOLD_MS)
           .thenCompose(_ -> core.reach(signIn.epoch()))
+          .thenCompose(_ -> standIns.choose(signIn, deviceName, mayStandIn))
+          .thenAccept(chosen -> standIn = chosen)
           .thenCompose(
               _ ->
                   naming.retrying(
@@ -167,7 +190,11 @@ public final class Mints {
             Refusal.NO_LEASE,
             "This sign-in is from after a restore that this region has yet to hear of. Try again, or sign in here with a job's key.");
       }
-      Layout.Shard home = core.around.layout().homeOf(device);
+      Layout layout = core.around.layout();
+      Layout.Shard home =
+          standIn.isEmpty()
+              ? layout.homeOf(device)
+              : layout.homeIn(standIn.get().region(), deviceName);
       long deadlineMs = Math.min(core.loop.monotonicMs() + TIMEOUT_MS, latestMs);
       String id = id();
       String[] record = Core.withOutcome("ok", fields, List.of("token", id));
@@ -194,7 +221,8 @@ public final class Mints {
                         id,
                         user,
                         issued.expiresAtMs(),
-                        standingUser(name, device)),
+                        standIn.isEmpty() ? standingUser(name, device) : user,
+                        standIn.isEmpty() ? "" : core.around.self().region()),
                     issued.deposited()
                         ? depositor.settleAfter(StoreCommand.Mint.depositId(serial), kept)
                         : kept);
@@ -206,6 +234,7 @@ public final class Mints {
     void failed(Refusal why) {
       String[] all = fields;
       if (token != null && why.undecided() && why != Refusal.OVERLOADED) {
+        standIns.suspect(token.shard());
         core.depositorOf(token.shard()).failed(StoreCommand.Mint.depositId(serial), deposit, why);
         all = Stream.concat(Stream.of(fields), Stream.of("token", id())).toArray(String[]::new);
       }
@@ -225,7 +254,8 @@ public final class Mints {
           signIn,
           deviceName,
           core.settings.tokenLifetime().toMillis(),
-          record);
+          record,
+          standIn);
     }
   }
 }

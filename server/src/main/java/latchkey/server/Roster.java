@@ -149,7 +149,10 @@ public final class Roster {
             .seen()
             .map(Seen::region)
             .orElse(OptionalInt.empty())
-            .orElse(layout.indexOf(now.region()));
+            .orElse(
+                closing.line().standIn() < 0
+                    ? layout.indexOf(now.region())
+                    : closing.line().standIn());
     return layout.homeOf(
         new Place(now.name(), now.prefix(), now.platform(), layout.regions().get(region).name()));
   }
@@ -233,9 +236,7 @@ public final class Roster {
     Device device = onlyDeviceOf(query);
     var start = new TreeMap<Integer, Long>();
     for (int place = 0; place < shards.size(); place++) {
-      if (device == null
-          ? founded.has(shards.get(place))
-          : core.around.layout().homeOf(device).equals(shards.get(place))) {
+      if (device == null ? founded.has(shards.get(place)) : mayHave(shards.get(place), device)) {
         start.put(place, 0L);
       }
     }
@@ -244,7 +245,20 @@ public final class Roster {
     return new LoginCursor(start, dated ? core.mirror.index() : 0);
   }
 
-  /** Null unless one shard has all that is asked for. With login names, no line follows an edit. */
+  /** From feature level 5, any region may have stood in for it. */
+  private boolean mayHave(Layout.Shard shard, Device device) {
+    return shard.equals(shardFor(device, shard.region()));
+  }
+
+  private Layout.Shard shardFor(Device device, int region) {
+    Layout layout = core.around.layout();
+    return handsLinesOver() ? layout.homeOf(device) : layout.homeIn(region, device.name());
+  }
+
+  /**
+   * Null unless one shard of each region has all that is asked for. With login names, no line
+   * follows an edit.
+   */
   private @Nullable Device onlyDeviceOf(LoginQuery query) {
     Estate estate = core.view().estate();
     return !handsLinesOver() && estate.lineages().of(query.device()) != null
@@ -357,7 +371,7 @@ public final class Roster {
     Device device = onlyDeviceOf(query);
     Layout.Shard next =
         device != null
-            ? layout.homeOf(device)
+            ? shardFor(device, region)
             : new Layout.Shard(region, Math.max(finished.number() + 1, founded.shardsIn(region)));
     boolean due =
         next.region() == region

@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import latchkey.model.Device;
 import latchkey.model.Layout;
 import latchkey.model.Refusal;
@@ -14,6 +15,7 @@ import latchkey.model.Standing;
 import latchkey.server.Logins.Sameness;
 import latchkey.store.Accounted;
 import latchkey.store.StoreClient;
+import latchkey.store.StoreCommand;
 import latchkey.store.logins.SessionRecord;
 import latchkey.store.logins.SessionRecord.Kind;
 
@@ -23,6 +25,9 @@ import latchkey.store.logins.SessionRecord.Kind;
  */
 final class SessionReports {
   private record Report(Kind kind, Asker asker, String task, long id, long cameAtMs) {}
+
+  /** {@code copies} are for a region that may stand in on a line whose name does not say so. */
+  private record Route(Layout.Shard shard, boolean copies) {}
 
   /**
    * How long each report waits for company. A read of its line lists a session again, so the read
@@ -42,7 +47,7 @@ final class SessionReports {
   private final Core core;
   private final LineCache cache;
   private final Deque<Report> unsorted = new ArrayDeque<>();
-  private final Map<Layout.Shard, Outbox> outboxes = new LinkedHashMap<>();
+  private final Map<Route, Outbox> outboxes = new LinkedHashMap<>();
 
   SessionReports(Core core, LineCache cache) {
     this.core = core;
@@ -80,13 +85,39 @@ final class SessionReports {
       Asker asker = report.asker();
       Device record = core.view().estate().deviceAt(asker.address());
       if (record != null && asker.provenFor().test(record)) {
-        append(
-            outboxes.computeIfAbsent(core.around.layout().homeOf(record), Outbox::new).waiting,
+        post(
             new Report(
                 report.kind(), asker.under(record), report.task(), report.id(), report.cameAtMs()));
       }
     }
-    outboxes.values().forEach(Outbox::send);
+    sendAll();
+  }
+
+  private void sendAll() {
+    List.copyOf(outboxes.values()).forEach(Outbox::send);
+  }
+
+  /** A device turns to another region's server when its own region, which would tell, is down. */
+  private void post(Report report) {
+    Layout layout = core.around.layout();
+    Asker asker = report.asker();
+    Layout.Shard holder = layout.holderOf(asker.device(), asker.line());
+    append(outboxes.computeIfAbsent(new Route(holder, false), Outbox::new).waiting, report);
+    if (asker.line().mayBeKeptAnywhere()
+        && holder.region() != layout.indexOf(core.around.self().region())) {
+      copyToStandIns(report, holder);
+    }
+  }
+
+  private void copyToStandIns(Report report, Layout.Shard holder) {
+    IntStream.range(0, Layout.REGIONS)
+        .mapToObj(region -> core.around.layout().homeIn(region, report.asker().device().name()))
+        .distinct()
+        .filter(shard -> !shard.equals(holder))
+        .forEach(
+            shard ->
+                append(
+                    outboxes.computeIfAbsent(new Route(shard, true), Outbox::new).waiting, report));
   }
 
   private static void append(Deque<Report> queue, Report report) {
@@ -109,11 +140,13 @@ final class SessionReports {
   /** One shard's reports. One batch is out at a time, so that they arrive in order. */
   private final class Outbox {
     final Deque<Report> waiting = new ArrayDeque<>();
+    private final Route route;
     private final StoreClient shard;
     private boolean busy;
 
-    Outbox(Layout.Shard home) {
-      shard = core.shard(home);
+    Outbox(Route route) {
+      this.route = route;
+      shard = core.shard(route.shard());
     }
 
     void send() {
@@ -131,7 +164,8 @@ final class SessionReports {
     /** A batch that its shard can never take is given up, or it would hold up all the rest. */
     private void send(List<Report> batch, List<SessionRecord> records) {
       shard
-          .account(core.mirror.index(), records, TIMEOUT_MS)
+          .account(
+              core.mirror.index(), new StoreCommand.Account(records, route.copies()), TIMEOUT_MS)
           .whenComplete(
               (accounted, failure) -> {
                 if (failure == null) {
@@ -142,7 +176,7 @@ final class SessionReports {
                   return;
                 }
                 busy = false;
-                send();
+                sendAll();
               });
     }
 
@@ -153,6 +187,9 @@ final class SessionReports {
         } else {
           cache.sessionStopped(report.asker().line());
         }
+      }
+      for (long place : accounted.unexplained()) {
+        copyToStandIns(batch.get((int) place), route.shard());
       }
       for (long place : accounted.misplaced()) {
         Report report = batch.get((int) place);

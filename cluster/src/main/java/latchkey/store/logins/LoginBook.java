@@ -110,11 +110,21 @@ public final class LoginBook {
     keep(before.plus(Row.of(opening.token(), terms), row -> judge.isLive(before, row)), nowMs);
   }
 
-  public void account(SessionRecord record, long nowMs) {
+  /**
+   * Returns whether a stand-in may have the session's login. From a record that no login here
+   * explains, that holds for the whole line until all its sessions have stopped.
+   */
+  public boolean account(SessionRecord record, long nowMs) {
     LineLog log = logOf(record.line(), judge(nowMs));
-    if (!log.rows().isEmpty() || mayHaveLoggedIn(record.line().user())) {
-      keep(Accounting.after(log, record.heardBy(nowMs), mirror.index()), nowMs);
+    if (log.rows().isEmpty() && !mayHaveLoggedIn(record.line().user())) {
+      return false;
     }
+    LineLog after = Accounting.after(log, record.heardBy(nowMs), mirror.index());
+    int expected = log.open() - (record.kind() == SessionRecord.Kind.STOP ? 1 : 0);
+    boolean unexplained =
+        record.line().mayBeKeptAnywhere() && (after.open() > expected || log.sureIn() != doubts);
+    keep(unexplained ? after.asSureIn(after.open() > 0 ? LineLog.IN_DOUBT : doubts) : after, nowMs);
+    return unexplained;
   }
 
   /** Takes over logins that were kept in another form. Their ports are in doubt. */

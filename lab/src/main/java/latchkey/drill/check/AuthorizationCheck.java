@@ -70,9 +70,8 @@ final class AuthorizationCheck {
       }
     }
     if (good && !session.probing()) {
-      judge
-          .findings()
-          .countGoodShell(session.ignoredName() ? platform + "_standing" : platform, ended);
+      String kind = session.ignoredName() ? platform + "_standing" : platform;
+      judge.findings().countGoodShell(session.stoodIn() ? "stand_in" : kind, ended);
     }
     return telling;
   }

@@ -46,8 +46,28 @@ final class Cluster {
     return run.servers().get(timed.server()).region();
   }
 
+  /** The region that keeps its token and its login. */
   int homeOf(Session session) {
-    return run.devices().get(session.device()).region();
+    return session.stoodIn()
+        ? session.clientRegion()
+        : run.devices().get(session.device()).region();
+  }
+
+  /**
+   * The session's mint at this place. A region with a majority must stand in for one that is gone.
+   */
+  Request mint(Session session, int at) {
+    Call call = session.mints().get(at);
+    var when = Span.of(call);
+    int asked = regionOf(call);
+    int home = run.devices().get(session.device()).region();
+    boolean mustStandIn =
+        at >= session.mints().size() - session.standInAsks()
+            && region(home).surelyGone.contain(when)
+            && !region(asked).directoryMayStall.overlap(when);
+    int keeper = mustStandIn || (session.stoodIn() && call.answer() == Answer.YES) ? asked : home;
+    return new Request(
+        Operation.ofMint(run, session), Need.NEW_TOKEN, call, asked, keeper, when, session);
   }
 
   /** A request about a session's device. */

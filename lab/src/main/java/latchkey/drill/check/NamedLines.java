@@ -73,7 +73,9 @@ final class NamedLines {
         switch (line.kind) {
           case UNASKED ->
               needsACurrentName(session) ? after(session, login, changes) : Revocation.NONE;
-          case UNIQUE_PORT -> Revocation.NONE.orFrom(line.sharerMayBeRevokedUs(login));
+          case UNIQUE_PORT ->
+              (session.stoodIn() ? after(session, login, changes) : Revocation.NONE)
+                  .orFrom(line.sharerMayBeRevokedUs(login));
           case SHARED -> after(session, login, changes);
         };
     long doubtUs = doubtFromUs(session, login, line.kind);
@@ -117,7 +119,8 @@ final class NamedLines {
   /** On the other platforms a mint must offer a sign-in name, so its name is judged as one. */
   private boolean isStanding(Session session) {
     String platform = platformOf(session);
-    return session.user().equals(session.standingName())
+    return !session.stoodIn()
+        && session.user().equals(session.standingName())
         && (session.ignoredName() || platform.equals("linux") || platform.equals("nxos"));
   }
 

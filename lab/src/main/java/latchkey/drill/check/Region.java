@@ -16,6 +16,9 @@ final class Region {
   /** Nothing from another region reached it, so it learned of no new mark. */
   final Spans surelyAlone;
 
+  /** No other region reached it: it was alone, or had no power. */
+  final Spans surelyGone;
+
   final Spans mayBeStale;
   final Spans surelyStale;
 
@@ -64,6 +67,16 @@ final class Region {
                             fault.action() == Fault.Action.CUT_REGION
                                 && fault.region() == region
                                 && !fault.oneWay()));
+    surelyGone =
+        surelyAlone.plus(
+            faults.surely(
+                damage ->
+                    damage.faults().stream()
+                        .anyMatch(
+                            fault ->
+                                fault.action() == Fault.Action.POWER_LOSS
+                                    && fault.region() == region
+                                    && hitsDirectory(fault))));
     mayBeStale =
         mayBeBehind.map(
             span -> new Span(span.fromUs() + ceilingUs - Times.LAST_ROUND, span.toUs()));

@@ -49,10 +49,8 @@ final class SessionCheck {
 
   private void checkMints(Session session) {
     var revocation = credentials.withLogout(credentials.ofSignIn(session.signIn()), session);
-    for (var mint : session.mints()) {
-      var request =
-          cluster.request(
-              session, Operation.ofMint(cluster.run, session), Need.NEW_TOKEN, mint, Span.of(mint));
+    for (int at = 0; at < session.mints().size(); at++) {
+      var request = cluster.mint(session, at);
       var duty =
           credentials
               .signInDuty(session.signIn(), revocation, request)

@@ -132,8 +132,8 @@ public final class Faults {
       case PIN -> pin(fault);
       case GROW -> grow(fault);
       case MARK_FLOOD, LOCK_HERE -> {}
-      case POWER_LOSS, OVERLOAD ->
-          throw new IllegalArgumentException("a lab cannot cause " + fault.action());
+      case POWER_LOSS -> hit(fault, targets.takeAll(targets.inRegion(fault.region())), random);
+      case OVERLOAD -> throw new IllegalArgumentException("a lab cannot cause " + fault.action());
     }
   }
 
@@ -175,6 +175,14 @@ public final class Faults {
     Harm harm =
         switch (fault.action()) {
           case PAUSE -> new Harm(() -> lab.pause(ids), () -> lab.resume(ids));
+          // Stopped processes are silent and close nothing, as a machine with no power is and does.
+          case POWER_LOSS ->
+              new Harm(
+                  () -> lab.pause(ids),
+                  () -> {
+                    lab.kill(ids, true);
+                    lab.start(ids);
+                  });
           case SLOW_DISK ->
               new Harm(() -> lab.slowDisk(id, fault.syncMs()), () -> lab.slowDisk(id, 0));
           case ISOLATE ->

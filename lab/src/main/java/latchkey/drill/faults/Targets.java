@@ -1,6 +1,7 @@
 package latchkey.drill.faults;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -59,6 +60,15 @@ final class Targets {
       free = free.stream().filter(id -> id.equals(leader.get()) == wantsLeader).toList();
     }
     return free.isEmpty() ? free : takeAll(List.of(free.get(random.nextInt(free.size()))));
+  }
+
+  /** Every process of the region. */
+  List<String> inRegion(int position) {
+    LabFile.Region region = lab.file().regions().get(position);
+    var ids = new ArrayList<>(region.servers().stream().map(LabFile.Server::id).toList());
+    region.stores().forEach(store -> ids.add(store.id()));
+    ids.add(region.directory().id());
+    return ids;
   }
 
   /** Takes those of the processes that no other fault holds. */

@@ -16,6 +16,8 @@ import latchkey.wire.Since;
  * @param user the login name that the device sent; empty in a file from before numbered names
  * @param ignoredName whether that is another of the principal's names than the mint gave
  * @param standingName the one that the mint gave; empty below feature level 5, or with no token
+ * @param standInAsks how many of the last mints asked for a stand-in
+ * @param stoodIn whether {@code clientRegion} keeps its token in place of the device's own region
  */
 public record Session(
     boolean probing,
@@ -30,8 +32,42 @@ public record Session(
     List<Exchange> exchanges,
     @Since(2) String user,
     @Since(2) boolean ignoredName,
-    @Since(5) String standingName)
+    @Since(5) String standingName,
+    @Since(5) int standInAsks,
+    @Since(5) boolean stoodIn)
     implements Entry {
+  /** One that asked for no stand-in. */
+  public Session(
+      boolean probing,
+      int principal,
+      String signIn,
+      int device,
+      Protocol protocol,
+      int clientRegion,
+      String remoteAddress,
+      String port,
+      List<Call> mints,
+      List<Exchange> exchanges,
+      String user,
+      boolean ignoredName,
+      String standingName) {
+    this(
+        probing,
+        principal,
+        signIn,
+        device,
+        protocol,
+        clientRegion,
+        remoteAddress,
+        port,
+        mints,
+        exchanges,
+        user,
+        ignoredName,
+        standingName,
+        0,
+        false);
+  }
 
   /** Whether its token was minted at feature level 5 or later. */
   public boolean hasLoginNames() {

@@ -39,7 +39,7 @@ public record Fault(
     ROLLBACK,
     RESTART_STORM,
     MARK_FLOOD,
-    /** A kill that closes no connection. A lab cannot cause one, so only a fault log names it. */
+    /** A kill that closes no connection. In a lab it hits a whole region. */
     POWER_LOSS,
     SLOW_DISK,
     ISOLATE,

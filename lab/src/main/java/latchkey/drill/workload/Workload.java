@@ -24,6 +24,7 @@ public record Workload(
     double spreadShare,
     double noStopShare,
     double jumpHostShare,
+    double standInShare,
     double accountingShare,
     double crossRegionShare,
     Retransmit retransmit,

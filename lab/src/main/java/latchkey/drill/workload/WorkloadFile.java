@@ -81,6 +81,7 @@ public final class WorkloadFile {
         share(json, "spread_share"),
         share(json, "no_stop_share"),
         share(json, "jump_host_share"),
+        share(json, "stand_in_share"),
         share(json, "accounting_share"),
         share(json, "cross_region_share"),
         json.find("retransmit")
@@ -109,7 +110,7 @@ public final class WorkloadFile {
     double at = json.get("at_s").number(0, MAX_SECONDS);
     json.get("at_s").require(at < duration, "must be below duration_s");
     Action action = json.get("do").oneOf(Action.class);
-    json.get("do").require(action != Action.POWER_LOSS, "is a fault that a lab cannot cause");
+
     json.get("do").require(action != Action.OVERLOAD, "is measured, not caused; use \"pin\"");
     boolean link = action == Action.CUT_LINK;
     boolean storm = action == Action.RESTART_STORM;
@@ -118,7 +119,12 @@ public final class WorkloadFile {
     boolean handicap = isolate || action == Action.SLOW_DISK || action == Action.STARVE;
     boolean process = disk || handicap || action == Action.KILL || action == Action.PAUSE;
     boolean cut = link || action == Action.CUT_REGION;
-    boolean lastsUntilUndone = cut || handicap || action == Action.PAUSE || action == Action.PIN;
+    boolean lastsUntilUndone =
+        cut
+            || handicap
+            || action == Action.PAUSE
+            || action == Action.POWER_LOSS
+            || action == Action.PIN;
 
     Role role = process ? json.get("role").oneOf(Role.class) : Role.SERVER;
     Which which =

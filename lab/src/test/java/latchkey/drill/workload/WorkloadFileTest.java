@@ -100,7 +100,7 @@ class WorkloadFileTest {
           [0.5, 0.3, 0.2]         | [0.5, 0.5]             | region_share must have three numbers
           "jobs": 40              | "jobs": 0              | fleet needs jobs
           "cut_region"            | "cut"                  | faults[1].do must be one of [cut_region,
-          "cut_region"            | "power_loss"           | faults[1].do is a fault that a lab cannot cause
+          "cut_region"            | "overload"             | faults[1].do is measured, not caused
           "peer": 2               | "peer": 1              | faults[6] cuts a region from itself
           "region": 2             | "region": 3            | faults[0].region must be a number from 0 to 2
           "seed": 2,              | "seed": 2              | w.json:4:

@@ -24,7 +24,8 @@ record CredentialEndpoints(Broker broker, SsoEndpoints sso) {
 
   private static final List<String> SIGN_IN_FIELDS =
       List.of("user", "password", "code", "request_id", "key", "proof");
-  private static final List<String> TOKEN_FIELDS = List.of("device");
+  private static final List<String> TOKEN_FIELDS = List.of("device", "stand_in");
+  private static final List<String> TOKEN_FLAGS = List.of("stand_in");
 
   List<Endpoint> all() {
     return List.of(
@@ -81,12 +82,26 @@ record CredentialEndpoints(Broker broker, SsoEndpoints sso) {
 
   private CompletableFuture<MintedToken> mint(Call call) {
     String credential = call.bearer();
-    String device = StreamedJson.strings(call.body(), TOKEN_FIELDS).get("device");
+    Map<String, String> fields = StreamedJson.strings(call.body(), TOKEN_FIELDS, TOKEN_FLAGS);
+    String device = Specs.required(fields.get("device"), "device");
+    boolean standIn = Boolean.parseBoolean(fields.get("stand_in"));
     return tellingOfACut(
-        broker
+            broker.mints().mint(credential, device, standIn, call.source(), call.thread()),
+            Refusal.NO_ROLE)
+        .exceptionallyCompose(
+            failure -> CompletableFuture.failedFuture(namingTheRegion(failure, device)));
+  }
+
+  /** So that the client can try that region's servers, and then ask for a stand-in. */
+  private Throwable namingTheRegion(Throwable failure, String device) {
+    Refused refused = Refused.in(failure);
+    return refused == null || refused.refusal() != Refusal.NO_STORE
+        ? failure
+        : broker
             .mints()
-            .mint(credential, Specs.required(device, "device"), call.source(), call.thread()),
-        Refusal.NO_ROLE);
+            .otherRegionOf(device)
+            .<Throwable>map(region -> Rejection.forWantOf(region, refused))
+            .orElse(failure);
   }
 
   /** A key, a device or a grant may be newer than the cut, and so may an unlock. */
@@ -129,6 +144,9 @@ record CredentialEndpoints(Broker broker, SsoEndpoints sso) {
               json.writeStringProperty("expires_at", time(minted.expiresAtMs()));
               if (!minted.standingUser().isEmpty()) {
                 json.writeStringProperty("standing_user", minted.standingUser());
+              }
+              if (!minted.standIn().isEmpty()) {
+                json.writeStringProperty("stand_in", minted.standIn());
               }
             }));
   }

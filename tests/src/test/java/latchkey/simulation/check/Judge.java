@@ -76,7 +76,7 @@ record Judge(
 
   void served(Attempt<?> attempt, History.Mint mint, Box box, Object subject) {
     if (moves.since(mint, box, attempt.markIndex(), attempt.endedMs()).findAny().isEmpty()) {
-      served(attempt, mint.device().region(), subject);
+      served(attempt, mint.holder(), subject);
     } else {
       servedInPeace(attempt, subject);
     }

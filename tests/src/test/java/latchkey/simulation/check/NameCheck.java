@@ -19,9 +19,9 @@ import latchkey.simulation.world.Login;
 
 /** The names that mints offer, and the names that logins and look-ups must not get through with. */
 final class NameCheck {
-  private record Owner(SignIn signIn, String device) {
+  private record Owner(SignIn signIn, String device, String standIn) {
     Owner(History.Mint mint) {
-      this(mint.signIn(), mint.device().name());
+      this(mint.signIn(), mint.device().name(), mint.attempt().value().standIn());
     }
   }
 
@@ -67,7 +67,9 @@ final class NameCheck {
     boolean hasThePlainName =
         !retirements.mayLackThePlainName(principal, device, views)
             && !judge.upgrade().mayBarThePlainName(principal, box);
-    if (!names.mayShareLines(device, views)
+    if (mint.isStoodIn() && !box.isJunos()) {
+      checkSignInName(mint, views);
+    } else if (!names.mayShareLines(device, views)
         || (hasThePlainName
             && (box.isLinux() || names.isAlways(device, views, it -> !Names.sharesLines(it))))) {
       tally.check(A_MINT_OFFERS_ITS_PLATFORMS_NAME, plain, inWords(mint));
@@ -101,6 +103,10 @@ final class NameCheck {
     var answer = login.firstDecided();
     String device = login.mint().device().name();
     Span views = judge.redemptionViews(login);
+    if (login.mint().isStoodIn() && !login.hasTheOfferedName() && !login.box().isJunos()) {
+      judge.denied(A_SIGN_IN_NAME_HAS_ONE_OWNER, answer, login);
+      return;
+    }
     if (judge.upgrade().mayPrecede(views) || !names.isAlways(device, views, Names::sharesLines)) {
       return;
     }
@@ -140,10 +146,28 @@ final class NameCheck {
                     login.mint().device(),
                     views.from(),
                     lookUp.endedMs());
-            default -> names.mayBeOutOfUse(login, views);
+            default ->
+                names.mayBeOutOfUse(login, views)
+                    || (login.mint().isStoodIn() && mayHaveEnded(login, lookUp));
           };
       judge.hasCause(lookUp, cause, "a look-up before " + login);
     }
+  }
+
+  /**
+   * A stand-in's name is known for as long as its token, or the login that this opened, is good.
+   */
+  private boolean mayHaveEnded(Login login, Attempt<?> lookUp) {
+    long byMs = lookUp.endedMs();
+    if (judge.revocations().mayKill(login.mint(), byMs)) {
+      return true;
+    }
+    if (login.decidedMs() <= lookUp.beganMs() && login.firstDecided().outcome().isYes()) {
+      return byMs >= lines.earliestEndMs(login) || lines.mayBeForgotten(login, byMs);
+    }
+    long lifetimeMs = judge.world().settings().tokenLifetime().toMillis();
+    return new Outages(judge).mayDoubt(login, byMs)
+        || byMs >= login.mint().attempt().beganMs() + lifetimeMs - Conditions.CLOCK_SLACK_MS;
   }
 
   private boolean isSurelyRetired(Login login, Span views) {

@@ -43,6 +43,9 @@ final class Names {
 
   /** Whether the mint may have offered the standing name, or the plain one. */
   boolean mayOfferTheStandingName(History.Mint mint) {
+    if (mint.isStoodIn()) {
+      return judge.boxOf(mint).isJunos();
+    }
     return judge
         .inventory()
         .named(mint.device().name(), judge.views(mint.attempt()))
@@ -67,6 +70,9 @@ final class Names {
     History.Mint mint = login.mint();
     String device = mint.device().name();
     Span sinceTheMint = judge.views(mint.attempt()).through(span);
+    if (mint.isStoodIn() && !login.hasTheOfferedName()) {
+      return true;
+    }
     if (login.hasThePlainName()) {
       return mayShareLines(device, sinceTheMint) && mayLackThePlainName(login, span);
     }

@@ -7,6 +7,7 @@ import latchkey.simulation.log.Group;
 import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Login;
 import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Region;
 import latchkey.simulation.world.World;
 
 /**
@@ -42,21 +43,31 @@ record Outages(Judge judge) {
 
   private Stream<Group> homesOf(Login login) {
     var mint = login.mint();
+    if (mint.isStoodIn()) {
+      return shardsIn(mint.holder(), mint.device());
+    }
     return judge
         .inventory()
         .named(mint.device().name(), judge.views(mint.attempt()))
         .flatMap(this::homesOf);
   }
 
-  /** A growth passes a sender's doubts on. */
   private Stream<Group> homesOf(Device device) {
+    return shardsIn(device.region(), device);
+  }
+
+  /** A growth passes a sender's doubts on. */
+  private Stream<Group> shardsIn(String region, Device device) {
     World world = judge.world();
+    int place = world.layout().indexOf(region);
     Stream<List<Member>> homes =
         world.grownLayout().equals(world.layout())
-            ? Stream.of(world.homeOf(device))
+            ? Stream.of(
+                world.shard(
+                    Region.ALL.get(place), world.layout().homeIn(place, device.name()).number()))
             : world.groups().stream()
                 .filter(group -> !group.equals(world.directory()))
-                .filter(group -> group.getFirst().region().label().equals(device.region()));
+                .filter(group -> group.getFirst().region().label().equals(region));
     return homes.map(members -> members.getFirst().group());
   }
 }

@@ -70,7 +70,11 @@ final class Stage {
 
   /** Mostly one in the device's own region. */
   Server serverFor(Device device) {
-    Region home = Region.ALL.get(world.layout().indexOf(device.region()));
+    return serverNear(device.region());
+  }
+
+  Server serverNear(String region) {
+    Region home = Region.ALL.get(world.layout().indexOf(region));
     return chance.oneIn(6) ? anyServer() : chance.oneOf(world.servers(home));
   }
 

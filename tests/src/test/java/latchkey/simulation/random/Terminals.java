@@ -120,7 +120,7 @@ final class Terminals {
       busy.put(shell, 0);
       Runnable logIn = () -> redeem(shell, chance.oneIn(4) ? 1 : TRIES);
       if (box.isLinux() && box.habits().asksExec()) {
-        shell.execAt(server()).then(Stage.PATIENCE_MS, logIn);
+        shell.execAt(serverOf(shell)).then(Stage.PATIENCE_MS, logIn);
       } else {
         logIn.run();
       }
@@ -128,7 +128,7 @@ final class Terminals {
   }
 
   private void redeem(Shell shell, int tries) {
-    var copy = shell.redeemAt(server());
+    var copy = shell.redeemAt(serverOf(shell));
     if (chance.oneIn(2)) {
       long delayMs = chance.oneIn(4) ? chance.between(50_000, 80_000) : chance.between(1, 58_000);
       stage.later(delayMs - 1, () -> shell.redeemAt(stage.anyServer()));
@@ -153,7 +153,7 @@ final class Terminals {
       open(shell);
       return;
     }
-    var exec = shell.execAt(server());
+    var exec = shell.execAt(serverOf(shell));
     afterAnswer(
         shell,
         exec,
@@ -201,7 +201,7 @@ final class Terminals {
 
   private void ask(Shell shell) {
     if (!box.isJunos()) {
-      shell.runAt(server(), COMMAND);
+      shell.runAt(serverOf(shell), COMMAND);
     }
   }
 
@@ -331,6 +331,13 @@ final class Terminals {
 
   private Server server() {
     return stage.serverFor(box.record());
+  }
+
+  /** A box that a region stands in for reaches that region's servers too. */
+  private Server serverOf(Shell shell) {
+    return shell.mint().isStoodIn() && !chance.oneIn(3)
+        ? stage.serverNear(shell.mint().holder())
+        : server();
   }
 
   private boolean mostly() {

@@ -24,6 +24,7 @@ final class Users {
   private final History history;
   private final List<Terminals> boxes;
   private final int stubbornOneIn;
+  private final int standInOneIn;
   private final List<SignedIn> signIns = new ArrayList<>();
 
   Users(Stage stage, List<Terminals> boxes) {
@@ -32,6 +33,7 @@ final class Users {
     chance = stage.chance;
     history = stage.history;
     stubbornOneIn = chance.oneOf(List.of(2, 4, 8));
+    standInOneIn = 16 / stubbornOneIn;
   }
 
   /** The fewer the jobs, the more often a login lands on the line of an earlier one. */
@@ -84,7 +86,10 @@ final class Users {
 
   private void logIn(SignedIn signedIn, Terminals at) {
     Device device = at.box.record();
-    History.Mint mint = history.mint(stage.serverFor(device), signedIn, device);
+    boolean mayStandIn = stage.hasNames() && chance.oneIn(standInOneIn);
+    History.Mint mint =
+        history.mint(
+            mayStandIn ? stage.anyServer() : stage.serverFor(device), signedIn, device, mayStandIn);
     mint.attempt()
         .then(
             Stage.PATIENCE_MS,

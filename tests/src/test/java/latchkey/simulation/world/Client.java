@@ -44,6 +44,15 @@ public record Client(World world, Server server) {
     return world.history().shell(server, mint, box, caller);
   }
 
+  /** As a client that has found no server of the device's region. */
+  public Shell connectByStandIn(SignedIn signedIn, Device device) {
+    History.Mint mint = world.history().mint(server, signedIn, device, true);
+    var caller =
+        new Caller(
+            mint.attempt().awaitYes().user(), "tty" + world.history().nextNumber(), JUMP_HOST);
+    return world.history().shell(server, mint, world.history().box(device), caller);
+  }
+
   /** As a client that ignores the mint's user name. */
   public Shell connectAs(String name, SignedIn signedIn, Device device) {
     History.Mint mint = world.history().mint(server, signedIn, device);

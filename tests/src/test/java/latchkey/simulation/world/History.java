@@ -31,7 +31,17 @@ public final class History {
   public record CodeSignIn(Code code, Attempt<SignedIn> attempt) {}
 
   /** A request for a token. */
-  public record Mint(SignIn signIn, Device device, Attempt<MintedToken> attempt) {}
+  public record Mint(SignIn signIn, Device device, Attempt<MintedToken> attempt) {
+    /** Whether its reply said that a region stands in for the device's own. */
+    public boolean isStoodIn() {
+      return attempt.outcome().isYes() && !attempt.value().standIn().isEmpty();
+    }
+
+    /** The region that keeps its token and its login. */
+    public String holder() {
+      return isStoodIn() ? attempt.value().standIn() : device.region();
+    }
+  }
 
   /** At one time, the shard went back to its disks of an earlier time, or of time 0. */
   public record Loss(Region region, Group shard, long backupMs, long atMs) {}
@@ -89,9 +99,16 @@ public final class History {
   }
 
   public Mint mint(Server server, SignedIn signedIn, Device device) {
+    return mint(server, signedIn, device, false);
+  }
+
+  public Mint mint(Server server, SignedIn signedIn, Device device, boolean mayStandIn) {
     var attempt =
         server.ask(
-            broker -> broker.mints().mint(signedIn.credential(), device.name(), "desk"),
+            broker ->
+                broker
+                    .mints()
+                    .mint(signedIn.credential(), device.name(), mayStandIn, "desk", Runnable::run),
             _ -> MINTED);
     mints.add(new Mint(signedIn.signIn(), device, attempt));
     return mints.getLast();

@@ -67,7 +67,8 @@ public final class Login {
 
   /** Whether it has the standing name, as that was at its mint. */
   public boolean hasTheStandingName() {
-    return name().equals(inTheUsualSpelling(mint.attempt().value().standingUser()));
+    return !mint.isStoodIn()
+        && name().equals(inTheUsualSpelling(mint.attempt().value().standingUser()));
   }
 
   /** When the first decision was heard, or NEVER. */

@@ -72,8 +72,16 @@ public final class Api {
   /** A token that a lost reply held is never used, so a mint in doubt is simply given up. */
   public void mint(
       String credential, String device, int server, long dueUs, Consumer<Result<TokenReply>> then) {
-    var request =
-        new Request("/v1/tokens", credential, Json.write(new TokenRequest(device)), MINT_TIMEOUT);
+    mint(credential, new TokenRequest(device), server, dueUs, then);
+  }
+
+  public void mint(
+      String credential,
+      TokenRequest body,
+      int server,
+      long dueUs,
+      Consumer<Result<TokenReply>> then) {
+    var request = new Request("/v1/tokens", credential, Json.write(body), MINT_TIMEOUT);
     new Asking<>(request, TokenReply.class, dueUs, Long.MIN_VALUE, then).ask(server);
   }
 

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One simulated device: its habits, its terminals and the server that it keeps to. */
 final class Device {
+  /** A device that has gone to another region tries its own again after this long. */
+  private static final long DEAD_TIME_US = 30 * SECOND;
+
   final int position;
   final String name;
   final Profile profile;
@@ -35,7 +38,14 @@ final class Device {
   private final Part part;
   private final boolean spreads;
   private final BitSet busyTerminals = new BitSet();
+  private final Stage stage;
+
+  /** The server of another region that it lists after its own, or -1. */
+  private final int abroad;
+
   private int server;
+  private int failures;
+  private long movedAtUs;
   private int tasks;
 
   /** A busy device is played by several threads, of which this one has the given part. */
@@ -58,6 +68,11 @@ final class Device {
     singleConnect = habits.nextDouble() < workload.singleConnectShare() && !spreads;
     sendsStops = habits.nextDouble() >= workload.noStopShare();
     server = stage.plan().firstServer(region, habits);
+    this.stage = stage;
+    abroad =
+        workload.standInShare() > 0
+            ? stage.plan().firstServer(stage.plan().otherRegion(region, habits), habits)
+            : -1;
   }
 
   /** With no verdict from any server, a device runs a command unless it has no fallback. */
@@ -66,7 +81,20 @@ final class Device {
   }
 
   int chooseServer(RandomGenerator random) {
-    return spreads ? servers.any(random) : server;
+    if (server == abroad && stage.nowUs() - movedAtUs > DEAD_TIME_US) {
+      server = servers.any(random);
+    }
+    return spreads && server != abroad ? servers.any(random) : server;
+  }
+
+  /** The next to ask after this many have given no verdict, or -1 if it lists no more. */
+  int serverAfter(int last, int tried) {
+    if (tried >= servers.tries() + (abroad < 0 ? 0 : 1)) {
+      return -1;
+    }
+    return last != abroad && (tried == servers.tries() || server == abroad)
+        ? abroad
+        : servers.after(last);
   }
 
   boolean keepsTo(int candidate) {
@@ -76,7 +104,9 @@ final class Device {
   /** Many exchanges fail at once, and the device moves on only for the first. */
   void moveOnFrom(int failed) {
     if (server == failed) {
-      server = servers.after(failed);
+      failures = stage.nowUs() - movedAtUs < DEAD_TIME_US && failed != abroad ? failures + 1 : 1;
+      movedAtUs = stage.nowUs();
+      server = abroad >= 0 && failures >= servers.tries() ? abroad : servers.after(failed);
     }
   }
 

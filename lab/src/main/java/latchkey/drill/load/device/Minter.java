@@ -2,10 +2,12 @@ package latchkey.drill.load.device;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import latchkey.api.TokenReply;
+import latchkey.api.TokenRequest;
 import latchkey.drill.history.Call;
 import latchkey.drill.history.Run;
 import latchkey.drill.history.Session;
@@ -33,6 +35,7 @@ final class Minter {
   private final Accounts accounts;
   private final Network network;
   private final Phrasebook phrasebook;
+  private final DeadRegions dead;
 
   /** By region and principal, the server that the client keeps to. */
   private final int[][] servers;
@@ -43,6 +46,7 @@ final class Minter {
     this.api = api;
     this.accounts = accounts;
     this.network = network;
+    this.dead = new DeadRegions(stage);
     this.phrasebook = new Phrasebook(plan.commands());
     this.servers = new int[Workload.REGIONS][];
     Arrays.setAll(
@@ -68,29 +72,82 @@ final class Minter {
 
   /** Hands over the shell if a token comes. Otherwise the session is recorded and over. */
   void mint(Visit visit, long dueUs, Consumer<Shell> then) {
-    Holder holder = visit.holder();
-    int region = visit.region();
-    int principal = holder.principal();
-    int server = servers[region][principal];
     stage.recorder().begin();
-    api.mint(
-        holder.signIn().credential(),
-        visit.target().device().name,
-        server,
-        dueUs,
-        result -> {
-          Call first = result.calls().getFirst();
-          if (first.status() == 0 || first.isTurnedAway()) {
-            servers[region][principal] = plan.servers(region).after(server);
-          }
-          if (result.last().status() == UNAUTHORIZED) {
-            accounts.lose(holder);
-          }
-          minted(visit, result, then);
-        });
+    new Asking(visit, dueUs, then).begin();
   }
 
-  private void minted(Visit visit, Api.Result<TokenReply> result, Consumer<Shell> then) {
+  /** A client asks its own region. If the workload has stand-ins, it may then turn to another. */
+  private final class Asking {
+    private final Visit visit;
+    private final long dueUs;
+    private final Consumer<Shell> then;
+    private final int home;
+    private final List<Call> calls = new ArrayList<>(1);
+    private boolean mayTurn;
+    private int region;
+    private int standInAsks;
+
+    Asking(Visit visit, long dueUs, Consumer<Shell> then) {
+      this.visit = visit;
+      this.dueUs = dueUs;
+      this.then = then;
+      home = visit.target().device().region;
+      region = visit.region();
+      mayTurn = plan.workload().standInShare() > 0 && !visit.probing();
+    }
+
+    void begin() {
+      if (mayTurn && (dead.isPassedOver(region) || (region != home && dead.has(home)))) {
+        turn();
+      } else {
+        ask(mayTurn && region != home && stage.chance(plan.workload().standInShare()));
+      }
+    }
+
+    private void turn() {
+      mayTurn = false;
+      region = dead.has(region) ? plan.otherRegion(region, stage.random()) : region;
+      ask(dead.has(home));
+    }
+
+    private void ask(boolean standIn) {
+      Holder holder = visit.holder();
+      int server = servers[region][holder.principal()];
+      api.mint(
+          holder.signIn().credential(),
+          new TokenRequest(visit.target().device().name, standIn ? Boolean.TRUE : null),
+          server,
+          dueUs,
+          result -> {
+            Call first = result.calls().getFirst();
+            if (first.status() == 0 || first.isTurnedAway()) {
+              servers[region][holder.principal()] = plan.servers(region).after(server);
+            }
+            if (result.last().status() == UNAUTHORIZED) {
+              accounts.lose(holder);
+            }
+            standInAsks = standIn ? standInAsks + result.calls().size() : 0;
+            heard(result);
+          });
+    }
+
+    private void heard(Api.Result<TokenReply> result) {
+      calls.addAll(result.calls());
+      dead.learn(result.calls());
+      if (mayTurn
+          && !result.last().answer().isVerdict()
+          && (dead.has(region) || dead.has(home))
+          && stage.isOpenAt(stage.nowUs())) {
+        turn();
+      } else {
+        minted(this, new Api.Result<>(calls, result.reply()), then);
+      }
+    }
+  }
+
+  private void minted(Asking asking, Api.Result<TokenReply> result, Consumer<Shell> then) {
+    Visit visit = asking.visit;
+
     Traffic.Target target = visit.target();
     Holder holder = visit.holder();
     Device device = target.device();
@@ -125,14 +182,16 @@ final class Minter {
             holder.signIn().id(),
             device.position,
             target.protocol(),
-            visit.region(),
+            asking.region,
             login.remoteAddress(),
             dialect.port(),
             result.calls(),
             new ArrayList<>(),
             login.user(),
             !login.user().equals(given),
-            standing);
+            standing,
+            asking.standInAsks,
+            token != null && token.standIn() != null);
     var shell = new Shell(stage, network, login, dialect, session);
     if (token == null || !stage.isOpenAt(stage.nowUs())) {
       shell.release();

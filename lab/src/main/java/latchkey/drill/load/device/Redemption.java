@@ -37,7 +37,7 @@ final class Redemption {
     this.shell = shell;
     this.stage = shell.stage;
     this.request = shell.dialect.request(Kind.REDEEM, 0);
-    this.server = shell.device.chooseServer(stage.random());
+    this.server = shell.chooseServer();
     this.then = then;
   }
 

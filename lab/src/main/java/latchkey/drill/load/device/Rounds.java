@@ -27,7 +27,7 @@ final class Rounds {
   Rounds(Shell shell) {
     this.shell = shell;
     this.stage = shell.stage;
-    this.servers = shell.device.servers;
+    this.servers = shell.keepers();
     this.latest = new Exchange[servers.count()];
     this.waiting = new boolean[servers.count()];
   }

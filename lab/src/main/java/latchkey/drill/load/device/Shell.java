@@ -5,6 +5,7 @@ import latchkey.drill.history.Answer;
 import latchkey.drill.history.Exchange;
 import latchkey.drill.history.Exchange.Kind;
 import latchkey.drill.history.Session;
+import latchkey.drill.load.plan.Servers;
 import latchkey.drill.load.plan.Stage;
 
 /**
@@ -71,7 +72,19 @@ final class Shell {
   }
 
   void ask(Request request, Kind kind, int detail, long dueUs, Consumer<Answer> then) {
-    askFrom(device.chooseServer(stage.random()), request, kind, detail, dueUs, then);
+    askFrom(chooseServer(), request, kind, detail, dueUs, then);
+  }
+
+  /** Half of a stand-in's requests go to its own region, so that both sides of a cut get some. */
+  int chooseServer() {
+    return session.stoodIn() && stage.chance(0.5)
+        ? keepers().any(stage.random())
+        : device.chooseServer(stage.random());
+  }
+
+  /** The servers of the region that keeps its login. */
+  Servers keepers() {
+    return session.stoodIn() ? stage.plan().servers(session.clientRegion()) : device.servers;
   }
 
   /** Asks as a device does: without a verdict, it puts the same request to its next server. */
@@ -101,8 +114,9 @@ final class Shell {
           if (answer != Answer.UNAVAILABLE) {
             device.moveOnFrom(server);
           }
-          if (attempt + 1 < device.servers.tries() && stage.isOpenAt(stage.nowUs())) {
-            failOver(question, device.servers.after(server), attempt + 1, then);
+          int next = device.serverAfter(server, attempt + 1);
+          if (next >= 0 && stage.isOpenAt(stage.nowUs())) {
+            failOver(question, next, attempt + 1, then);
           } else {
             then.accept(answer);
           }

@@ -1,0 +1,132 @@
+package latchkey.server;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import latchkey.model.Device;
+import latchkey.model.Layout;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.SignIn;
+import latchkey.model.Standing;
+import latchkey.store.StandIn;
+import latchkey.wire.Feature;
+
+/**
+ * Decides whether this region stands in for another's shard, and remembers the shards that have
+ * stopped answering. Any thread may call it.
+ */
+final class StandIns {
+  /** Room for a new connection to a region that is far away. */
+  private static final long PROBE_MS = 1000;
+
+  private static final long BETWEEN_PROBES_MS = 50;
+
+  /** Longer than one bad member may hold a shard up (P12). Only then are mints refused untried. */
+  private static final long SURELY_SILENT_MS = 2500;
+
+  private static final long FORGET_AFTER_MS = 300_000;
+
+  /** A shard that is asked again and again, until it answers. */
+  private static final class Watch {
+    final CompletableFuture<Boolean> answersAtFirst = new CompletableFuture<>();
+    final long beganAtMs;
+    volatile long wantedAtMs;
+    volatile boolean surelySilent;
+
+    Watch(long nowMs) {
+      beganAtMs = nowMs;
+    }
+  }
+
+  private final Core core;
+  private final int region;
+  private final Map<Layout.Shard, Watch> watches = new ConcurrentHashMap<>();
+
+  StandIns(Core core) {
+    this.core = core;
+    region = core.around.layout().indexOf(core.around.self().region());
+  }
+
+  /** Whether this region could stand in for that shard at all. */
+  boolean isAbroad(Layout.Shard home) {
+    return home.region() != region && Feature.LOGIN_NAMES.isOnAt(core.mirror.level());
+  }
+
+  /**
+   * Empty if the mint is for the device's home to decide. One that allows no stand-in is refused at
+   * once if that has long been silent, so that its client can try the home's own servers.
+   */
+  CompletableFuture<Optional<StandIn>> choose(SignIn by, String name, boolean mayStandIn) {
+    Device device =
+        watches.isEmpty() && !mayStandIn ? null : core.view().estate().devices().get(name);
+    if (device == null || core.againstUse(by) != null) {
+      return completedFuture(Optional.empty());
+    }
+    Layout.Shard home = core.around.layout().homeOf(device);
+    if (mayStandIn && isAbroad(home)) {
+      return unlessItAnswers(home);
+    }
+    Watch watch = watches.get(home);
+    if (watch != null && watch.surelySilent) {
+      watch.wantedAtMs = core.loop.monotonicMs();
+      throw new Refused(Refusal.NO_STORE);
+    }
+    return completedFuture(Optional.empty());
+  }
+
+  /**
+   * A region with no directory majority stands in for nobody, since it is the one that is cut off.
+   */
+  private CompletableFuture<Optional<StandIn>> unlessItAnswers(Layout.Shard home) {
+    return watch(home)
+        .answersAtFirst
+        .thenApply(
+            answers -> {
+              if (!answers && core.lease.standing() != Standing.CURRENT) {
+                throw new Refused(
+                    Refusal.NO_MAJORITY,
+                    "This region is cut off, so it cannot stand in for the device's. Use a server of another region.");
+              }
+              return answers ? Optional.empty() : Optional.of(new StandIn(region));
+            });
+  }
+
+  /** A mint has had no answer from it. */
+  void suspect(Layout.Shard home) {
+    if (isAbroad(home)) {
+      watch(home);
+    }
+  }
+
+  private Watch watch(Layout.Shard home) {
+    var fresh = new Watch(core.loop.monotonicMs());
+    Watch watch = requireNonNullElse(watches.putIfAbsent(home, fresh), fresh);
+    watch.wantedAtMs = fresh.beganAtMs;
+    if (watch.equals(fresh)) {
+      core.loop.execute(() -> probe(home, fresh));
+    }
+    return watch;
+  }
+
+  private void probe(Layout.Shard home, Watch watch) {
+    core.shard(home)
+        .confirmLines(core.mirror.index(), List.of(), List.of(), PROBE_MS)
+        .whenComplete(
+            (_, failure) -> {
+              long nowMs = core.loop.monotonicMs();
+              if (failure == null || nowMs - watch.wantedAtMs > FORGET_AFTER_MS) {
+                watches.remove(home);
+              } else {
+                watch.surelySilent = nowMs - watch.beganAtMs >= SURELY_SILENT_MS;
+                core.loop.schedule(BETWEEN_PROBES_MS, () -> probe(home, watch));
+              }
+              watch.answersAtFirst.complete(failure == null);
+            });
+  }
+}
