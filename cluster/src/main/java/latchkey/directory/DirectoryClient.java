@@ -18,6 +18,7 @@ import latchkey.feed.Page;
 import latchkey.feed.View;
 import latchkey.feed.Want;
 import latchkey.link.Lane;
+import latchkey.model.Drains;
 import latchkey.model.Growth;
 import latchkey.model.Layout;
 import latchkey.model.Refusal;
@@ -189,6 +190,12 @@ public final class DirectoryClient {
   /** For an added shard, to say which steps of its growth have arrived, and which may begin. */
   public CompletableFuture<Saved> advance(Growth growth) {
     return group.call(new DirectoryRequest.Advance(growth), Saved.class, DECISION_TIMEOUT_MS);
+  }
+
+  /** The same for a drain. */
+  public CompletableFuture<Saved> advance(Drains.Progress progress) {
+    return group.call(
+        new DirectoryRequest.AdvanceDrain(progress), Saved.class, DECISION_TIMEOUT_MS);
   }
 
   /** Reports the calling server, which started at that time. May be repeated. */

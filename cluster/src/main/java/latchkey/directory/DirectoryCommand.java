@@ -3,6 +3,7 @@ package latchkey.directory;
 import java.util.List;
 import java.util.Optional;
 import latchkey.model.Account;
+import latchkey.model.Drains;
 import latchkey.model.Growth;
 import latchkey.model.Subject;
 import latchkey.wire.Codec;
@@ -58,4 +59,8 @@ sealed interface DirectoryCommand {
   /** Gives login names this salt, if they need one. */
   @Since(5)
   record AddSalt(long salt) implements DirectoryCommand {}
+
+  /** A shard says how far a drain has got. Gives {@link Saved}. */
+  @Since(5)
+  record AdvanceDrain(Drains.Progress progress) implements DirectoryCommand {}
 }

@@ -23,6 +23,7 @@ import latchkey.link.Identity;
 import latchkey.link.Lane;
 import latchkey.link.Service;
 import latchkey.model.Account;
+import latchkey.model.Drains;
 import latchkey.model.Growth;
 import latchkey.model.Layout;
 import latchkey.model.Refusal;
@@ -152,6 +153,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
           caller.kind() == Identity.Kind.SERVER || isWitness(caller);
       case DirectoryRequest.Advance(Growth growth) ->
           growth.added().stream().anyMatch(shard -> layout.members(shard).contains(caller.id()));
+      case DirectoryRequest.AdvanceDrain _ -> caller.kind() == Identity.Kind.STORE;
       case DirectoryRequest.NoteShard note ->
           Layout.POSSIBLE_SHARDS.contains(note.shard())
               && layout.members(note.shard()).contains(caller.id());
@@ -209,6 +211,9 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       case DirectoryRequest.Deny(LateDenials late) -> deny(caller, late);
       case DirectoryRequest.Advance(Growth growth) ->
           submit(new DirectoryCommand.Advance(growth))
+              .thenCompose(saved -> appliedByAPeer((Saved) saved));
+      case DirectoryRequest.AdvanceDrain(Drains.Progress news) ->
+          submit(new DirectoryCommand.AdvanceDrain(news))
               .thenCompose(saved -> appliedByAPeer((Saved) saved));
       case DirectoryRequest.Raise raise -> replica.barrier().thenCompose(_ -> raise(raise));
       case DirectoryRequest.Upgrade asked ->

@@ -3,6 +3,7 @@ package latchkey.directory;
 import java.util.List;
 import java.util.Optional;
 import latchkey.feed.Want;
+import latchkey.model.Drains;
 import latchkey.model.Growth;
 import latchkey.model.Layout;
 import latchkey.model.SignIn;
@@ -118,4 +119,8 @@ sealed interface DirectoryRequest {
   /** Gives {@link Fetched}. See {@link latchkey.feed.Notices#after}. */
   @Since(5)
   record LookAhead(long after, long chain, boolean begun) implements DirectoryRequest {}
+
+  /** From a shard to which a drain takes devices. Gives {@link Saved}. */
+  @Since(5)
+  record AdvanceDrain(Drains.Progress progress) implements DirectoryRequest {}
 }

@@ -21,6 +21,7 @@ import latchkey.feed.View;
 import latchkey.model.Account;
 import latchkey.model.Authority;
 import latchkey.model.Digest;
+import latchkey.model.Drains;
 import latchkey.model.Edit;
 import latchkey.model.Enrolment;
 import latchkey.model.Estate;
@@ -121,6 +122,8 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
           raise(level, new Delta.Upgraded(level, retired, basis != NamesUpgrade.basisOf(view())));
       case DirectoryCommand.Regain(int level, long index) -> regain(level, index);
       case DirectoryCommand.Advance(Growth growth) -> advance(growth);
+      case DirectoryCommand.AdvanceDrain(Drains.Progress progress) ->
+          settle(view().drains().after(progress, view().index() + 1));
       case DirectoryCommand.Enlist report -> servers.take(report, nowMs);
       case DirectoryCommand.Prune(long markLifetimeMs) -> prune(markLifetimeMs);
       case DirectoryCommand.AddSalt(long salt) ->
@@ -271,6 +274,10 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
               spend.attempt(), spend.attempt(), nowMs, () -> proofs.spend(spend, view(), nowMs));
       case Proposal.Enrol enrol -> enrol(enrol);
       case Proposal.Resolve question -> resolve(question);
+      case Proposal.Rehome(SignIn by, Drains.Order order) -> {
+        ChangeRules.checkAdmin(by, view(), nowMs);
+        yield settle(view().growths().after(order, view().index() + 1));
+      }
       case Proposal.Grow(SignIn by, Growth growth) -> grow(by, growth);
       case Proposal.ApplyPlan(long basis, Proposal.ApplyEdits change, Footprint footprint) ->
           unlessOvertaken(basis, footprint, change.origin(), change, List.of(change.edits()));
@@ -385,7 +392,18 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       throw new Refused(
           Refusal.CONFLICT, "The region is growing already. Try again once it has finished.");
     }
+    if (view().drains().isBusy(growth.region())) {
+      throw new Refused(
+          Refusal.CONFLICT,
+          "A drain is moving the region's devices. Try again once it has finished.");
+    }
     return advance(growth.at(0, 0));
+  }
+
+  private Saved settle(Drains drains) {
+    return drains.equals(view().drains())
+        ? new Saved(view().index())
+        : publish(new Delta.Drained(drains));
   }
 
   /** A directory that has lost state learns of a whole growth again in this way. */

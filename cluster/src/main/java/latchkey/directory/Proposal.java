@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import latchkey.feed.Delta;
 import latchkey.model.Digest;
+import latchkey.model.Drains;
 import latchkey.model.Edit;
 import latchkey.model.Enrolment;
 import latchkey.model.Growth;
@@ -127,6 +128,10 @@ public sealed interface Proposal {
   @Since(5)
   record SpendProof(String principal, SsoProof proof, Digest attempt, long serial, long lifetimeMs)
       implements Proposal {}
+
+  /** Drains or undrains a region, unless that has been ordered already. Gives {@link Saved}. */
+  @Since(5)
+  record Rehome(SignIn by, Drains.Order order) implements Proposal {}
 
   /** The settings in force and the random serial number, which a state machine cannot look up. */
   record Terms(long serial, long signInLifetimeMs, int wrongCodeLimit, long codeLockMs) {}

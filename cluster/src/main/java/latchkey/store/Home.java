@@ -1,5 +1,6 @@
 package latchkey.store;
 
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import latchkey.feed.Mirror;
@@ -17,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  * Which devices a shard decides for, and what its region forbids on them.
  *
  * @param hasLeft names the devices that a growth has taken away, or has yet to bring
+ * @param keeps whether this region has what a given one would keep under a device's name
  */
 record Home(
     int region,
     Mirror mirror,
     Predicate<Place> holds,
     Predicate<String> hasLeft,
+    BiPredicate<Integer, String> keeps,
     Supplier<LocalLocks> localLocks) {
   static Refused outdated() {
     return new Refused(Refusal.NO_STORE, "The device's record has just changed. Try again.");
@@ -49,7 +52,7 @@ record Home(
 
   /** Null unless there is such a device, and this shard has what that region keeps for it. */
   @Nullable Device device(String name, StandIn by) {
-    return by.region() == region && !hasLeft.test(name)
+    return keeps.test(by.region(), name) && !hasLeft.test(name)
         ? mirror.view().estate().devices().get(name)
         : null;
   }

@@ -240,10 +240,15 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
 
   @Override
   public List<Load> remove(Predicate<String> devices) {
+    return remove(devices, _ -> true);
+  }
+
+  /** Only these lines of those devices. */
+  List<Load> remove(Predicate<String> devices, Predicate<Line> lines) {
     var loads = new ArrayList<Load>();
     var entries = new ArrayList<Entry>();
     int weight = 0;
-    for (Entry entry : book.remove(devices)) {
+    for (Entry entry : book.remove(devices, lines)) {
       if (weight >= WEIGHT_PER_LOAD) {
         loads.add(new Load(Cargo.NONE, List.copyOf(entries)));
         entries.clear();

@@ -1,6 +1,8 @@
 package latchkey.store;
 
 import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import latchkey.model.Growth;
 import latchkey.store.logins.Entry;
 import latchkey.store.shells.Cargo;
@@ -22,6 +24,38 @@ record Parcel(
     List<Tokens.Unspent> tokens,
     Cargo cargo,
     @Since(5) List<Entry> entries) {
+  private static final int TOKENS_PER_PARCEL = 2000;
+
+  /** Tokens go first, since a line may be let go once no older token is left. */
+  static List<Parcel> pack(
+      Growth.Step step,
+      List<Tokens.Unspent> unspent,
+      long newestMint,
+      List<Lines.Freight.Load> loads,
+      Cargo.Terms terms,
+      long nowMs) {
+    List<List<Tokens.Unspent>> lots =
+        unspent.stream().gather(Gatherers.windowFixed(TOKENS_PER_PARCEL)).toList();
+    int firstLoad = Math.max(0, lots.size() - 1);
+    int count = firstLoad + loads.size();
+    return IntStream.range(0, count)
+        .mapToObj(
+            at -> {
+              var load = at < firstLoad ? Lines.Freight.Load.NONE : loads.get(at - firstLoad);
+              return new Parcel(
+                  step,
+                  at,
+                  count,
+                  nowMs,
+                  newestMint,
+                  terms,
+                  at < lots.size() ? lots.get(at) : List.of(),
+                  load.cargo(),
+                  load.entries());
+            })
+        .toList();
+  }
+
   boolean isLast() {
     return number == count - 1;
   }

@@ -14,6 +14,7 @@ import latchkey.feed.Page;
 import latchkey.feed.Want;
 import latchkey.link.Lane;
 import latchkey.model.Digest;
+import latchkey.model.Drain;
 import latchkey.model.Growth;
 import latchkey.model.Layout;
 import latchkey.model.Line;
@@ -183,6 +184,16 @@ public final class StoreClient {
   CompletableFuture<Parcel> parcel(Growth.Step step, int number) {
     var request = new StoreRequest.FetchParcel(step, number);
     return group.call(() -> request, Parcel.class, Lane.BULK, READ_TIMEOUT_MS);
+  }
+
+  /** Of the step that is under way. */
+  CompletableFuture<Parcel> parcel(Drain drain, int number) {
+    var request = new StoreRequest.FetchDrained(drain.movedAt(), number);
+    return group.call(() -> request, Parcel.class, Lane.BULK, POLL_TIMEOUT_MS);
+  }
+
+  CompletableFuture<Redemption> forward(StoreRequest.ForwardAbroad request) {
+    return group.call(request, Redemption.class, READ_TIMEOUT_MS);
   }
 
   CompletableFuture<Loss> loss() {

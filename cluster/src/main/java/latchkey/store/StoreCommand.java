@@ -308,4 +308,8 @@ public sealed interface StoreCommand {
   /** Every other shard of the region has reached this index. Gives {@link Done}. */
   @Since(5)
   record Fenced(long markIndex) implements StoreCommand {}
+
+  /** Adds to what has moved here in a step of the drain with this id. Gives {@link Done}. */
+  @Since(5)
+  record Arrive(long drain, Parcel parcel) implements StoreCommand {}
 }

@@ -53,11 +53,15 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
 
   private static final long PATIENCE_MS = 1750;
 
+  /** Two regions may each take a token for the other's, if a step was called off. */
+  private static final int MOST_CROSSINGS = 3;
+
   private final Surroundings around;
   private final Layout.Shard shard;
   private final StoreState state;
   private final HandOvers handOvers;
   private final Importer importer;
+  private final DrainImporter drainImporter;
   private final RenameFence fence;
   private final Map<Layout.Shard, StoreClient> shards = new HashMap<>();
   private final Replica<StoreCommand> replica;
@@ -76,8 +80,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     List<String> members = direct.layout().members(shard);
     around = direct.withDetoursThrough(members);
     this.shard = shard;
-    Layout.Region region = around.layout().regions().get(shard.region());
-    state = new StoreState(place -> place.region().equals(region.name()), shard, region.shards());
+    state = new StoreState(shard, around.layout());
     around.layouts().follow(() -> state.mirror.view().growths());
     around.level().follow(state::level);
     replica = new Replica<>(around.loop(), log, state, StoreCommand.CODEC, PACE, around.random());
@@ -86,6 +89,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     handOvers = new HandOvers(around, replica, state, this::clientOf);
     importer = new Importer(around, shard, replica, state, this::sibling);
     fence = new RenameFence(around, shard, replica, state, this::clientOf);
+    drainImporter = new DrainImporter(around, shard, replica, state, progress, this::clientOf);
     ceiling = new Ceiling(around, shard, replica, state);
     mintGate =
         new MintGate(
@@ -134,6 +138,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       progress.recheck();
     }
     importer.progressed();
+    drainImporter.progressed();
     handOvers.progressed();
     ceiling.progressed();
     if (witness != null) {
@@ -171,8 +176,12 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
                   .layout()
                   .members(around.layout().witnessOf(caller.region()))
                   .contains(caller.id());
-      case StoreRequest.Bequeath _ -> caller.kind() == Identity.Kind.STORE;
-      case StoreRequest.FetchParcel _, StoreRequest.ReadLoss _, StoreRequest.Forward _ ->
+      case StoreRequest.Bequeath _,
+          StoreRequest.ReadLoss _,
+          StoreRequest.FetchDrained _,
+          StoreRequest.ForwardAbroad _ ->
+          caller.kind() == Identity.Kind.STORE;
+      case StoreRequest.FetchParcel _, StoreRequest.Forward _ ->
           caller.kind() == Identity.Kind.STORE && caller.region().equals(around.self().region());
     };
   }
@@ -239,7 +248,15 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
                           ? completedFuture(state.transfers.parcel(step, number))
                           : failedFuture(behind()));
       case StoreRequest.ReadLoss() -> onceChecked(state.transfers::loss);
-      case StoreRequest.Forward forward -> forwarded(forward);
+      case StoreRequest.FetchDrained(long markIndex, int number) ->
+          atIndex(markIndex, () -> completedFuture(state.drains.parcel(markIndex, number)));
+      case StoreRequest.Forward forward ->
+          forwarded(forward, () -> state.transfers.hasReceived(forward.step()), 0);
+      case StoreRequest.ForwardAbroad(StoreRequest.Forward forward, int crossings) ->
+          forwarded(
+              forward,
+              () -> markIndex() >= forward.markIndex() && !state.drains.awaits(forward.step()),
+              crossings);
       case StoreRequest.CountGuess guess -> completedFuture(guess).thenApply(witness()::countGuess);
     };
   }
@@ -259,7 +276,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       Identity caller, long markIndex, StoreCommand.FromServer command) {
     mintGate.noteRequest();
     return switch (command) {
-      case StoreCommand.Redeem redeem -> redeem(markIndex, redeem);
+      case StoreCommand.Redeem redeem -> redeem(markIndex, redeem, 0);
       case StoreCommand.Mint mint ->
           mintGate
               .admit(caller, mint)
@@ -278,7 +295,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
 
   private CompletableFuture<LoginPage> page(StoreRequest.ListLogins list) {
     return importer
-        .await(() -> !state.transfers.isDue(), CATCH_UP_MS)
+        .await(
+            () -> !state.transfers.isDue() && !state.drains.isDueAt(list.markIndex()), CATCH_UP_MS)
         .thenCompose(_ -> replica.barrier())
         .thenApply(_ -> state.page(list));
   }
@@ -317,33 +335,47 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
 
   private CompletableFuture<Object> submitOnceInherited(StoreCommand.FromServer command) {
     String device = command.device();
-    if (state.transfers.awaits(device)) {
+    if (awaits(command)) {
       boolean isRecord =
           command instanceof StoreCommand.Start
               || command instanceof StoreCommand.End
               || command instanceof StoreCommand.Restart;
       return importer
-          .await(() -> !state.transfers.awaits(device), isRecord ? RECORD_PATIENCE_MS : PATIENCE_MS)
+          .await(() -> !awaits(command), isRecord ? RECORD_PATIENCE_MS : PATIENCE_MS)
           .thenCompose(_ -> handOvers.await(device))
           .thenCompose(_ -> replica.submit(command));
     }
     return handOvers.await(command.device()).thenCompose(_ -> replica.submit(command));
   }
 
+  private boolean awaits(StoreCommand.FromServer command) {
+    return state.transfers.awaits(command.device()) || state.drains.awaits(command);
+  }
+
   /** Until the token is here, it would be taken for one that was never minted. */
-  private CompletableFuture<Object> forwarded(StoreRequest.Forward forward) {
-    BooleanSupplier arrived = () -> state.transfers.hasReceived(forward.step());
+  private CompletableFuture<Object> forwarded(
+      StoreRequest.Forward forward, BooleanSupplier arrived, int crossings) {
     return importer
         .await(arrived, PATIENCE_MS)
         .thenCompose(
             _ ->
                 arrived.getAsBoolean()
-                    ? redeem(forward.markIndex(), forward.redeem())
+                    ? redeem(forward.markIndex(), forward.redeem(), crossings)
                     : failedFuture(behind()));
   }
 
   private CompletableFuture<Object> forward(
-      long markIndex, StoreCommand.Redeem redeem, Tokens.Forwarded to) {
+      long markIndex, StoreCommand.Redeem redeem, Tokens.Forwarded to, int crossings) {
+    if (to.abroad().isPresent()) {
+      var forward =
+          new StoreRequest.Forward(
+              Math.max(markIndex, markIndex()), to.step(), redeem.withoutRecord());
+      return crossings >= MOST_CROSSINGS
+          ? failedFuture(new Refused(Refusal.NO_STORE))
+          : clientOf(to.abroad().get())
+              .forward(new StoreRequest.ForwardAbroad(forward, crossings + 1))
+              .thenApply(answer -> answer);
+    }
     return sibling(to.shard())
         .forward(new StoreRequest.Forward(markIndex, to.step(), redeem.withoutRecord()))
         .thenApply(answer -> answer);
@@ -358,14 +390,15 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   }
 
   /** A receipt answers whatever the sender's index or standing (P2). */
-  private CompletableFuture<Object> redeem(long markIndex, StoreCommand.Redeem redeem) {
+  private CompletableFuture<Object> redeem(
+      long markIndex, StoreCommand.Redeem redeem, int crossings) {
     Redemption decided = state.tokens.decided(redeem);
     if (decided != null) {
       return completedFuture(decided);
     }
     Tokens.Forwarded moved = state.tokens.forwarded(redeem.hash());
     if (moved != null) {
-      return forward(markIndex, redeem, moved);
+      return forward(markIndex, redeem, moved, crossings);
     }
     return reach(markIndex)
         .thenCompose(
@@ -376,7 +409,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
         .thenCompose(
             answer ->
                 answer instanceof Tokens.Forwarded to
-                    ? forward(markIndex, redeem, to)
+                    ? forward(markIndex, redeem, to, crossings)
                     : completedFuture(answer));
   }
 
@@ -406,7 +439,10 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       List<Line> lines, long markIndex, List<Notice> ahead) {
     return importer
         .await(
-            () -> lines.stream().map(Line::device).noneMatch(state.transfers::awaits), PATIENCE_MS)
+            () ->
+                lines.stream().map(Line::device).noneMatch(state.transfers::awaits)
+                    && lines.stream().noneMatch(state.drains::awaits),
+            PATIENCE_MS)
         .thenCompose(_ -> replica.barrier())
         .thenApply(_ -> read(lines, markIndex, state.mirror.view().withMarksOf(ahead), _ -> true));
   }
@@ -420,7 +456,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
                     Optional.of(state.lines().summary(line, by, nowMs))
                         .filter(wanted)
                         .filter(_ -> !state.isMisnamed(line, markIndex))
-                        .filter(_ -> !state.transfers.isElsewhere(line.device())))
+                        .filter(_ -> !state.transfers.isElsewhere(line.device()))
+                        .filter(_ -> !state.drains.isElsewhere(line)))
             .toList());
   }
 

@@ -132,4 +132,16 @@ sealed interface StoreRequest {
   /** Gives {@link Pollers.Known}. Any member of a witness answers. */
   @Since(5)
   record ListPollers() implements StoreRequest {}
+
+  /** Gives a {@link Parcel} of the drain's step that began at this index. */
+  @Since(5)
+  record FetchDrained(long markIndex, int number) implements StoreRequest {}
+
+  /**
+   * The same as {@link Forward}, for a token that moved here in a step of a drain.
+   *
+   * @param crossings how often the request has been passed between regions
+   */
+  @Since(5)
+  record ForwardAbroad(Forward forward, int crossings) implements StoreRequest {}
 }

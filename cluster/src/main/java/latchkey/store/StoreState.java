@@ -4,7 +4,9 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import latchkey.consensus.Done;
 import latchkey.consensus.StateMachine;
 import latchkey.feed.Mirror;
@@ -36,6 +38,7 @@ final class StoreState implements StateMachine<StoreCommand> {
   private final KeptLocks localLocks;
   private final PromiseKeeper promises = new PromiseKeeper();
   final Transfers transfers;
+  final DrainTransfers drains;
   private final Predicate<Place> inRegion;
   private final Home home;
   private final Engines engines;
@@ -52,22 +55,41 @@ final class StoreState implements StateMachine<StoreCommand> {
 
   /** For the only shard of a region, whose devices {@code inRegion} names. */
   StoreState(Predicate<Place> inRegion) {
-    this(inRegion, new Layout.Shard(0, 0), 1);
+    this(
+        _ -> inRegion,
+        new Layout.Shard(0, 0),
+        new Layout(Stream.of("a", "b", "c").map(name -> new Layout.Region(name, 1)).toList()));
   }
 
-  /** {@code founded} is the number of shards that the region began with. */
-  StoreState(Predicate<Place> inRegion, Layout.Shard shard, int founded) {
+  StoreState(Layout.Shard shard, Layout layout) {
+    this(
+        drains -> place -> drains.keeps(layout.indexOf(place.region()), place.name()),
+        shard,
+        layout);
+  }
+
+  private StoreState(
+      Function<DrainTransfers, Predicate<Place>> inRegion, Layout.Shard shard, Layout layout) {
     localLocks = new KeptLocks(mirror, shard.isWitness());
-    home = new Home(shard.region(), mirror, this::isHome, this::hasLeft, this::localLocks);
+    home =
+        new Home(
+            shard.region(), mirror, this::isHome, this::hasLeft, this::keeps, this::localLocks);
     engines = new Engines(home);
     lines = engines.first();
     tokens = new Tokens(home, this::lines);
-    transfers = new Transfers(mirror, tokens, this::lines, shard, founded);
-    this.inRegion = inRegion;
+    transfers =
+        new Transfers(
+            mirror, tokens, this::lines, shard, layout.regions().get(shard.region()).shards());
+    drains = new DrainTransfers(mirror, tokens, this::lines, shard, layout);
+    this.inRegion = inRegion.apply(drains);
   }
 
   boolean isHome(Place place) {
     return inRegion.test(place) && transfers.holds(place.name());
+  }
+
+  private boolean keeps(int region, String device) {
+    return drains.keeps(region, device);
   }
 
   private boolean hasLeft(String device) {
@@ -113,7 +135,10 @@ final class StoreState implements StateMachine<StoreCommand> {
    * two shards are in neither's listing, so the asker must know of them, and wait.
    */
   LoginPage page(StoreRequest.ListLogins request) {
-    if (transfers.isDue() || transfers.hasSentSince(request.markIndex())) {
+    if (transfers.isDue()
+        || transfers.hasSentSince(request.markIndex())
+        || drains.isDueAt(request.markIndex())
+        || drains.hasSentSince(request.markIndex())) {
       throw Home.outdated();
     }
     return lines.page(request, nowMs);
@@ -148,6 +173,8 @@ final class StoreState implements StateMachine<StoreCommand> {
       }
       case StoreCommand.Receive(Parcel parcel) ->
           done(() -> transfers.receive(parcel, outages.restartedAtMs(), nowMs));
+      case StoreCommand.Arrive(long drain, Parcel parcel) ->
+          done(() -> drains.receive(drain, parcel, outages.restartedAtMs(), nowMs));
       case StoreCommand.SenderLost(Loss loss) -> done(() -> transfers.allowFor(loss, nowMs));
 
       case StoreCommand.Settle settle -> deposits.settle(settle, nowMs);
@@ -177,6 +204,7 @@ final class StoreState implements StateMachine<StoreCommand> {
       case StoreCommand.Redeem _ -> {}
       case StoreCommand.Close close
           when transfers.isElsewhere(close.device())
+              || drains.mayHaveTaken(close.line())
               || transfers.mayBeASendersTime(close.seen().atMs()) ->
           throw Home.movedSinceListed();
       case StoreCommand.FromServer asked when transfers.isElsewhere(asked.device()) ->
@@ -308,6 +336,7 @@ final class StoreState implements StateMachine<StoreCommand> {
         deposits.freeze(),
         localLocks.freeze(),
         transfers.freeze().onlyWith(Feature.GROWTH),
+        drains.freeze().onlyWith(Feature.DRAINS),
         mirror.freezeOutlook().onlyWith(Feature.MARKS_AHEAD),
         FrozenPart.ofLongs(fencedAt, owedIndex).onlyWith(Feature.LOGIN_NAMES));
   }
@@ -325,6 +354,9 @@ final class StoreState implements StateMachine<StoreCommand> {
     if (Feature.GROWTH.isOnAt(version - 1)) {
       transfers.restore(in);
     }
+    if (Feature.DRAINS.isOnAt(version - 1)) {
+      drains.restore(in);
+    }
     if (Feature.MARKS_AHEAD.isOnAt(version - 1)) {
       mirror.restoreOutlook(in);
     }
@@ -340,6 +372,7 @@ final class StoreState implements StateMachine<StoreCommand> {
     localLocks.follow(before);
     migrateIfDue();
     transfers.follow(before.level(), nowMs);
+    drains.follow(before, nowMs);
   }
 
   private void migrateIfDue() {

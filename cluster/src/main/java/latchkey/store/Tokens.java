@@ -14,6 +14,7 @@ import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Digest;
 import latchkey.model.Growth;
+import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.Minted;
 import latchkey.model.RadiusSession;
@@ -96,7 +97,12 @@ final class Tokens {
    * A token that has moved unspent with its device. It still spells out this shard, which passes
    * its requests on for as long as the other may have a receipt.
    */
-  record Forwarded(Digest hash, int shard, Growth.Step step, long untilMs) {}
+  record Forwarded(
+      Digest hash,
+      int shard,
+      Growth.Step step,
+      long untilMs,
+      @Since(5) Optional<Layout.Shard> abroad) {}
 
   /** In place of a name that can no longer be taken to have been free at the mint. */
   private static final long NO_NAME = -1;
@@ -217,17 +223,34 @@ final class Tokens {
 
   /** Gives up the unspent tokens of these devices to that shard. */
   List<Unspent> send(Predicate<String> devices, int shard, Growth.Step step) {
-    List<Unspent> sent = drop(devices);
+    return forward(drop(devices), shard, step, Optional.empty());
+  }
+
+  /** Gives up these unspent tokens to a shard of another region. */
+  List<Unspent> sendAbroad(Predicate<Unspent> which, Layout.Shard shard, Growth.Step step) {
+    return forward(dropIf(which), shard.number(), step, Optional.of(shard));
+  }
+
+  /** Stops passing on the requests of these, in case they once left this shard. */
+  void takeBack(List<Unspent> returned) {
+    returned.forEach(token -> forwarded.remove(token.hash()));
+  }
+
+  private List<Unspent> forward(
+      List<Unspent> sent, int shard, Growth.Step step, Optional<Layout.Shard> abroad) {
     for (Unspent token : sent) {
       long untilMs = token.expiresAtMs() + RECEIPT_LIFETIME_MS + CLOCK_SLACK_MS;
-      forwarded.put(token.hash(), new Forwarded(token.hash(), shard, step, untilMs));
+      forwarded.put(token.hash(), new Forwarded(token.hash(), shard, step, untilMs, abroad));
     }
     return sent;
   }
 
   List<Unspent> drop(Predicate<String> devices) {
-    List<Unspent> dropped =
-        unspent.values().stream().filter(it -> devices.test(it.minted().device())).toList();
+    return dropIf(it -> devices.test(it.minted().device()));
+  }
+
+  List<Unspent> dropIf(Predicate<Unspent> which) {
+    List<Unspent> dropped = unspent.values().stream().filter(which).toList();
     for (Unspent token : dropped) {
       unspent.remove(token.hash());
       count(token, -1);

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import latchkey.feed.Mirror;
 import latchkey.model.Growth;
@@ -17,7 +16,6 @@ import latchkey.model.Growths;
 import latchkey.model.Layout;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
-import latchkey.store.shells.Cargo;
 import latchkey.store.shells.Loss;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
@@ -35,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  * time.
  */
 final class Transfers {
-  private static final int TOKENS_PER_PARCEL = 2000;
 
   /** How much later than a sender this shard may learn of a commit, as it does after a cut. */
   private static final long COMMIT_LAG_MS = 5000;
@@ -341,38 +338,14 @@ final class Transfers {
       Predicate<String> leaving = device -> leavesIn(growth, device, last, last);
       leftAtIndex = mirror.index();
       outgoing =
-          pack(
+          Parcel.pack(
               growth.step(last),
               tokens.send(leaving, growth.receiverOf(last), growth.step(last)),
+              tokens.newestMint(),
               freight().remove(leaving),
+              freight().terms(),
               nowMs);
     }
-  }
-
-  /** Tokens go first, since a line may be let go once no older token is left. */
-  private List<Parcel> pack(
-      Growth.Step step, List<Tokens.Unspent> unspent, List<Lines.Freight.Load> loads, long nowMs) {
-    List<List<Tokens.Unspent>> lots =
-        unspent.stream().gather(Gatherers.windowFixed(TOKENS_PER_PARCEL)).toList();
-    int firstLoad = Math.max(0, lots.size() - 1);
-    int count = firstLoad + loads.size();
-    Cargo.Terms terms = freight().terms();
-    return IntStream.range(0, count)
-        .mapToObj(
-            at -> {
-              var load = at < firstLoad ? Lines.Freight.Load.NONE : loads.get(at - firstLoad);
-              return new Parcel(
-                  step,
-                  at,
-                  count,
-                  nowMs,
-                  tokens.newestMint(),
-                  terms,
-                  at < lots.size() ? lots.get(at) : List.of(),
-                  load.cargo(),
-                  load.entries());
-            })
-        .toList();
   }
 
   private boolean isSender(Growth growth, int step) {

@@ -85,11 +85,11 @@ final class UpgradingLines extends NamedLines {
   }
 
   @Override
-  public List<Load> remove(Predicate<String> devices) {
+  List<Load> remove(Predicate<String> devices, Predicate<Line> lines) {
     while (counted != null) {
       carry(MOST_LINES_AT_ONCE, carriedAtMs);
     }
-    return super.remove(devices);
+    return super.remove(devices, lines);
   }
 
   @Override

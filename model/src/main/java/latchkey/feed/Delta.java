@@ -1,6 +1,7 @@
 package latchkey.feed;
 
 import java.util.List;
+import latchkey.model.Drains;
 import latchkey.model.Edit;
 import latchkey.model.Growth;
 import latchkey.model.LostHistory;
@@ -61,4 +62,8 @@ public sealed interface Delta {
   /** See {@link latchkey.model.Salt}. */
   @Since(5)
   record Salted(long salt) implements Delta {}
+
+  /** A drain has been ordered, or has got further. */
+  @Since(5)
+  record Drained(Drains drains) implements Delta {}
 }

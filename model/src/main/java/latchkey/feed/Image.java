@@ -9,6 +9,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import latchkey.model.Drain;
+import latchkey.model.Drains;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
@@ -38,7 +40,11 @@ import latchkey.wire.Since;
  */
 public final class Image {
   private sealed interface Content {
-    record Horizon(long horizon, @Since(2) long chain, @Since(3) List<Growth> growths)
+    record Horizon(
+        long horizon,
+        @Since(2) long chain,
+        @Since(3) List<Growth> growths,
+        @Since(5) List<Drain> drains)
         implements Content {}
 
     record Edits(List<Edit> edits) implements Content {}
@@ -115,7 +121,9 @@ public final class Image {
     level = view.level();
     Estate estate = view.estate();
     parts.add(
-        () -> new Content.Horizon(view.marks().horizon(), view.chain(), view.growths().all()));
+        () ->
+            new Content.Horizon(
+                view.marks().horizon(), view.chain(), view.growths().all(), view.drains().all()));
     if (level >= PACKED_SINCE) {
       parts.add(() -> new Content.Counts(PackedEstate.countsOf(estate)));
       cut(
@@ -197,7 +205,7 @@ public final class Image {
     private final List<Lineage> former = new ArrayList<>();
     private Content.Kept kept = new Content.Kept(new long[0], new long[0]);
     private final List<Prefix> lostAddresses = new ArrayList<>();
-    private Content.Horizon head = new Content.Horizon(0, Chain.UNKNOWN, List.of());
+    private Content.Horizon head = new Content.Horizon(0, Chain.UNKNOWN, List.of(), List.of());
     private Content.RetiredEra era = new Content.RetiredEra(0, Retirement.NONE, Salt.NONE);
     private final List<Retirement> retiredPrincipals = new ArrayList<>();
     private final List<Retirement> retiredDevices = new ArrayList<>();
@@ -253,7 +261,7 @@ public final class Image {
           marks,
           staged,
           head.chain(),
-          new Growths(head.growths()),
+          new Growths(head.growths(), new Drains(head.drains())),
           LostHistory.NONE.with(lostAddresses, kept.indexes()).withPassed(kept.passed()),
           Retirements.of(era.begunAt(), era.era(), retiredPrincipals, retiredDevices, tenures)
               .salted(era.salt()));

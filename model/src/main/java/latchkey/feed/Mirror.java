@@ -159,6 +159,7 @@ public final class Mirror {
     // The horizon passes only logins that have expired, which matters only to a count of shells.
     boolean counts = !Feature.LOGIN_NAMES.isOnAt(next.level());
     if ((counts && next.marks().horizon() != view.marks().horizon())
+        || next.drains().newestSplit() != view.drains().newestSplit()
         || !next.estate().lineages().equals(view.estate().lineages())) {
       touches.touchEverything(next.index());
     }

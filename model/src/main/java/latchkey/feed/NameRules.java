@@ -189,7 +189,10 @@ public final class NameRules {
    * have expired before the horizon passes the edit.
    */
   private boolean mayBeShared(@Nullable Tenure tenure, Minted token) {
-    return tenure != null && (tenure.takenAt() > token.mintIndex() || isRecent(tenure.crossedAt()));
+    return tenure != null
+        && (tenure.takenAt() > token.mintIndex()
+            || isRecent(tenure.crossedAt())
+            || hasTwoHomes(token.device()));
   }
 
   /**
@@ -207,7 +210,18 @@ public final class NameRules {
   }
 
   private boolean hasCrossed(String device) {
-    return isRecent(retirements.ofDevice(device).crossedAt());
+    return isRecent(retirements.ofDevice(device).crossedAt()) || hasTwoHomes(device);
+  }
+
+  /** A region that was called lost may only be cut off, and still take logins. */
+  private boolean hasTwoHomes(String device) {
+    Device record = view.drains().all().isEmpty() ? null : view.estate().devices().get(device);
+    return record != null && isSplit(record.region());
+  }
+
+  /** Whether an earlier home of the region's devices may not know that they have left it. */
+  public boolean isSplit(String region) {
+    return isRecent(view.drains().splitAt(region));
   }
 
   /** A new era moves the horizon too, though no time has passed. */

@@ -32,7 +32,12 @@ final class Retiring {
           old.begunAt() == 0 && Feature.LOGIN_NAMES.isOnAt(level) ? begun(before, false) : old;
       case Delta.Salted(long salt) -> old.salted(new Salt(salt, index));
       case Delta.Lost lost -> old.losing(lost.addresses(), index, after.estate());
-      case Delta.Staged _, Delta.Discarded _, Delta.HorizonMoved _, Delta.Grown _ -> old;
+      case Delta.Staged _,
+          Delta.Discarded _,
+          Delta.HorizonMoved _,
+          Delta.Grown _,
+          Delta.Drained _ ->
+          old;
     };
   }
 

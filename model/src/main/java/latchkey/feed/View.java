@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import latchkey.model.Account;
+import latchkey.model.Drains;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
@@ -73,6 +74,10 @@ public record View(
         Retirements.NONE);
   }
 
+  public Drains drains() {
+    return growths.drains();
+  }
+
   /** The rules for login names, which apply from {@link Feature#LOGIN_NAMES}. */
   public NameRules names() {
     return new NameRules(this);
@@ -123,7 +128,7 @@ public record View(
     boolean endsAnEra = 0 < index && index < newIndex && Feature.CAUTIOUS_RESTORES.isOnAt(level);
     return new View(newIndex, level, estate, marks.withHorizon(newIndex), Map.of())
         .with(
-            growths,
+            growths.with(drains().inAnEraFrom(newIndex)),
             endsAnEra
                 ? lost.with(List.of(), keptIndex).withPassed(hasNames() ? passed : new long[0])
                 : lost,
@@ -136,7 +141,7 @@ public record View(
 
   /** This view, with these growths too. */
   View with(Growths more) {
-    return with(more, lost, retirements);
+    return with(more.with(drains()), lost, retirements);
   }
 
   private View with(Growths more, LostHistory nextLost, Retirements retired) {
@@ -146,7 +151,12 @@ public record View(
 
   Step after(Delta delta, Drafts drafts) {
     Step step = ofEstateAndMarks(delta, drafts);
-    Growths next = delta instanceof Delta.Grown(Growth growth) ? growths.with(growth) : growths;
+    Growths next =
+        switch (delta) {
+          case Delta.Grown(Growth growth) -> growths.with(growth);
+          case Delta.Drained(Drains drains) -> growths.with(drains);
+          default -> growths;
+        };
     LostHistory nextLost =
         delta instanceof Delta.Lost more ? lost.with(more.addresses(), more.kept()) : lost;
     Retirements retired =
@@ -164,7 +174,7 @@ public record View(
       }
       case Delta.Staged(long bulk, List<Edit> edits) -> step(estate, List.of(), with(bulk, edits));
       case Delta.SwitchedOn(long bulk) -> edited(drafts.finish(this, bulk), without(bulk));
-      case Delta.Grown _, Delta.Lost _, Delta.Closed _, Delta.Salted _ ->
+      case Delta.Grown _, Delta.Lost _, Delta.Closed _, Delta.Drained _, Delta.Salted _ ->
           step(estate, List.of(), staged);
       case Delta.Discarded(long bulk) -> step(estate, List.of(), without(bulk));
       case Delta.HorizonMoved(long horizon) ->

@@ -123,7 +123,7 @@ public record Growth(
   }
 
   /** Below the bound, and unrelated for each salt. Homes depend on it, so it can never change. */
-  private static int draw(String device, int salt, int bound) {
+  static int draw(String device, int salt, int bound) {
     long mixed = ((long) device.hashCode() << Integer.SIZE) + salt;
     for (int round = 0; round < 3; round++) {
       mixed = (mixed ^ (mixed >>> 31)) * 0x9e3779b97f4a7c15L;

@@ -5,9 +5,13 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Every addition of shards since the cluster was founded, by region and then oldest first. */
-public record Growths(List<Growth> all) {
-  public static final Growths NONE = new Growths(List.of());
+/**
+ * Every change to where devices have their homes since the cluster was founded.
+ *
+ * @param all the additions of shards, by region and then oldest first
+ */
+public record Growths(List<Growth> all, Drains drains) {
+  public static final Growths NONE = new Growths(List.of(), Drains.NONE);
 
   public Growths {
     all = List.copyOf(all);
@@ -20,10 +24,26 @@ public record Growths(List<Growth> all) {
     merged.remove(known);
     merged.add(known == null ? news : known.orFurther(news));
     merged.sort(Comparator.comparingInt(Growth::region).thenComparingInt(Growth::from));
-    return merged.equals(all) ? this : new Growths(merged);
+    return merged.equals(all) ? this : new Growths(merged, drains);
   }
 
-  /** With all that the other knows. */
+  public Growths with(Drains now) {
+    return new Growths(all, now);
+  }
+
+  /** The drains after this order. Their steps go between shards that must stay as they are. */
+  public Drains after(Drains.Order order, long index) {
+    Drain.Plan plan = order.plan();
+    if (!order.lost()
+        && !drains.follow(order)
+        && !(restsAt(plan.from(), plan.senders()) && restsAt(plan.to(), plan.receivers()))) {
+      throw new Refused(
+          Refusal.CONFLICT, "One of the two regions is growing. Try again once it has finished.");
+    }
+    return drains.after(order, index);
+  }
+
+  /** With every addition of shards that the other knows of. */
   public Growths with(Growths other) {
     Growths merged = this;
     for (Growth growth : other.all) {
@@ -68,6 +88,11 @@ public record Growths(List<Growth> all) {
       home = step < 0 ? home : growth.receiverOf(step);
     }
     return home;
+  }
+
+  private boolean restsAt(int region, int shards) {
+    Growth latest = latestIn(region);
+    return latest == null || (latest.isFinished() && latest.to() == shards);
   }
 
   private @Nullable Growth find(int region, int from) {

@@ -63,6 +63,26 @@ public record Layout(List<Region> regions, Growths growths) {
     return -1;
   }
 
+  /** The same. Throws {@link Refused} if there is no such region. */
+  public int require(String region) {
+    if (indexOf(region) < 0) {
+      throw Refused.invalid(
+          "The regions are "
+              + String.join(", ", regions.stream().map(Region::name).toList())
+              + ".");
+    }
+    return indexOf(region);
+  }
+
+  public String nameOf(int region) {
+    return regions.get(region).name();
+  }
+
+  /** Whether an admin has said that nothing is to wait for the region. */
+  public boolean isLost(String region) {
+    return drains().isLost(indexOf(region));
+  }
+
   public Shard witnessOf(String region) {
     return new Shard(indexOf(region), 0);
   }
@@ -77,13 +97,27 @@ public record Layout(List<Region> regions, Growths growths) {
   }
 
   private Shard homeOf(String device, String regionName) {
-    int region = indexOf(regionName);
+    return homeIn(indexOf(regionName), device);
+  }
+
+  /** The shard that has what this region keeps under the device's name. It follows a drain. */
+  public Shard homeIn(int region, String device) {
+    return shardIn(keeperOf(region, device), device);
+  }
+
+  /** The region's own shard for this name, whether or not the region is drained. */
+  public Shard shardIn(int region, String device) {
     return new Shard(region, growths.homeOf(device, region, regions.get(region).shards()));
   }
 
-  /** The shard that has what this region keeps under the device's name. */
-  public Shard homeIn(int region, String device) {
-    return homeOf(device, regions.get(region).name());
+  /** The region itself, unless a drain has taken the device to another. */
+  public int keeperOf(int region, String device) {
+    Drain drain = drains().of(region);
+    return drain == null ? region : drain.keeperOf(device, this);
+  }
+
+  public Drains drains() {
+    return growths.drains();
   }
 
   /** The shard that judges this line of the device: a stand-in's, if its name says so. */

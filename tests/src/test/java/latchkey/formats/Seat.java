@@ -1,9 +1,8 @@
 package latchkey.formats;
 
-import java.util.function.Predicate;
 import latchkey.model.Layout;
-import latchkey.model.Place;
 import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Region;
 import latchkey.simulation.world.World;
 
 /**
@@ -25,13 +24,19 @@ record Seat(String region, int regionNumber, int shard, int founded) {
     return founded == 0;
   }
 
+  /**
+   * Only in a drain do the sizes of the other regions matter, and then only to which step is due.
+   */
   Replay start() throws ReflectiveOperationException {
+
     if (isDirectory()) {
       return new Replay(Release.THIS, "directory.Directory");
     }
-    Predicate<Place> inRegion = place -> place.region().equals(region);
+
+    var layout =
+        new Layout(Region.ALL.stream().map(it -> new Layout.Region(it.label(), founded)).toList());
     var own = new Layout.Shard(regionNumber, shard);
-    Object state = Release.THIS.make("store.StoreState", inRegion, own, founded);
+    Object state = Release.THIS.make("store.StoreState", own, layout);
     return new Replay(Release.THIS, "store.Store", state);
   }
 

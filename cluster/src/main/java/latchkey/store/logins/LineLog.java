@@ -1,6 +1,7 @@
 package latchkey.store.logins;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -105,6 +106,31 @@ public record LineLog(
     unname(all, MOST_ROWS, row -> isUnasked() || !live.test(row));
     unname(all, MOST_LIVE_ROWS, _ -> true);
     return with(all, sessions).asSureIn(all.getFirst().isNamed() ? sureIn : IN_DOUBT);
+  }
+
+  /**
+   * With what an earlier home knew of the line. A port of its own has had a later login than those,
+   * unless both homes served at once, so none of them may deny it.
+   */
+  LineLog besideOlder(LineLog older, Judge judge) {
+    List<Row> kept =
+        Lists.keeping(
+            older.rows,
+            row ->
+                !rows.contains(row)
+                    && (line.kind() != LineKind.OWN_PORT || judge.isLive(older, row)));
+    if (kept.isEmpty()) {
+      return this;
+    }
+    List<String> started =
+        Stream.concat(older.sessions.started().stream(), sessions.started().stream()).toList();
+    return with(
+            Stream.concat(kept.stream(), rows.stream())
+                .sorted(Comparator.comparingLong(row -> row.terms().atMs()))
+                .toList(),
+            Sessions.of(started, older.sessions.untracked() + sessions.untracked()))
+        .asSureIn(IN_DOUBT)
+        .pastTheClose(Math.min(closeSaw, older.closeSaw));
   }
 
   /** No session is left. The logins keep their rights. */

@@ -172,11 +172,12 @@ public final class LoginBook {
     lostTheUpgrade |= index < mirror.view().retirements().begunAt();
   }
 
-  /** Takes out all that is known of these devices, for another shard to {@link #receive}. */
-  public List<Entry> remove(Predicate<String> devices) {
+  /** Takes out these lines of these devices, for another shard to {@link #receive}. */
+  public List<Entry> remove(Predicate<String> devices, Predicate<Line> lines) {
     var removed = new ArrayList<Entry>();
     for (String device : Lists.keeping(table.devices(), devices)) {
-      for (EntryTable.Shelved it : table.on(device)) {
+      for (EntryTable.Shelved it :
+          Lists.keeping(table.on(device), each -> lines.test(each.entry().line()))) {
         table.remove(it.entry());
         removed.add(it.entry() instanceof LineLog log ? withThisShardsDoubts(log) : it.entry());
       }
@@ -191,6 +192,26 @@ public final class LoginBook {
             ? log.asSureIn(inDoubt ? LineLog.IN_DOUBT : doubts)
             : entry,
         nowMs);
+  }
+
+  /**
+   * As {@link #receive}, from another region. This one may have had the line too.
+   *
+   * @param isNewer whether the sender was the line's home until now
+   */
+  public void merge(Entry entry, boolean isNewer, boolean inDoubt, long nowMs) {
+    Entry own = table.get(entry.getClass(), entry.line());
+    if (own instanceof LineLog ours && entry instanceof LineLog theirs) {
+      LineLog both =
+          isNewer ? theirs.besideOlder(ours, judge(nowMs)) : ours.besideOlder(theirs, judge(nowMs));
+      receive(both, isNewer ? inDoubt : ours.sureIn() != doubts, nowMs);
+    } else if (own != null && entry instanceof Note theirs) {
+      if (!judge(nowMs).isClosed(theirs)) {
+        note(theirs.line(), theirs.sinceIndex(), theirs.revoked(), nowMs);
+      }
+    } else if (own == null || isNewer) {
+      receive(entry, inDoubt, nowMs);
+    }
   }
 
   /** Whether the shell itself asks, and so may name any remote address. */

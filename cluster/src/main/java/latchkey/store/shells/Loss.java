@@ -30,6 +30,11 @@ public record Loss(long block, long markIndex, long atMs, @Since(5) long tokensE
         new Loss(Math.max(block + 1, nowMs), markIndexBefore, nowMs, endsTokens ? nowMs : NEVER));
   }
 
+  /** The same, for a shard that got none of the tokens which it ended. */
+  public Loss endingNoTokens() {
+    return block == 0 ? this : new Loss(block, markIndex, atMs, NEVER);
+  }
+
   /** One that stands for both. */
   public Loss with(Loss other) {
     if (block == 0 || other.block == 0 || equals(other)) {

@@ -1,0 +1,294 @@
+package latchkey.store;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import latchkey.feed.Mirror;
+import latchkey.feed.View;
+import latchkey.model.Device;
+import latchkey.model.Drain;
+import latchkey.model.Growth;
+import latchkey.model.Layout;
+import latchkey.model.Line;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.store.logins.Entry;
+import latchkey.wire.Codec;
+import latchkey.wire.FrozenPart;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a shard's state by which devices leave for another region, and arrive from one.
+ *
+ * <p>The fence is that of {@link Transfers}: the entry that brings a step's beginning to the sender
+ * also packs its lines and unspent tokens, and the receiver decides nothing about them before it
+ * has the last parcel. Where a region is called lost there is no fence, and both sides may serve.
+ * No token moves then, and names alone keep revoked shells out.
+ */
+final class DrainTransfers {
+  private static final Codec<Parcel> PARCELS = Codec.of(Parcel.class);
+  private static final Codec<Receipt> RECEIPTS = Codec.of(Receipt.class);
+
+  /** This many of the parcels that left at this time, in this step of this drain, are here. */
+  private record Receipt(long drain, int step, long leftAtMs, int parcels, boolean whole) {
+    boolean isOf(Drain other) {
+      return drain == other.id() && step == other.done();
+    }
+  }
+
+  private final Mirror mirror;
+  private final Tokens tokens;
+  private final Supplier<Lines> lines;
+  private final Layout.Shard shard;
+  private Layout layout;
+  private List<Parcel> outgoing = List.of();
+  private Receipt received = new Receipt(0, 0, 0, 0, false);
+
+  /** The index at which the last step that left this shard began. */
+  private long leftAtIndex;
+
+  DrainTransfers(
+      Mirror mirror, Tokens tokens, Supplier<Lines> lines, Layout.Shard shard, Layout founded) {
+    this.mirror = mirror;
+    this.tokens = tokens;
+    this.lines = lines;
+    this.shard = shard;
+    layout = founded;
+  }
+
+  /** Whether this shard's region has all that the given one would keep under the device's name. */
+  boolean keeps(int region, String device) {
+    return mirror.view().drains().of(region) == null
+        ? region == shard.region()
+        : layout().keeperOf(region, device) == shard.region() && !awaits(region, device);
+  }
+
+  /** Whether a drain has taken the line away, or has yet to bring it. */
+  boolean isElsewhere(Line line) {
+    if (mirror.view().drains().all().isEmpty()) {
+      return false;
+    }
+    int region = regionOf(line);
+    return mirror.view().drains().of(region) != null && !keeps(region, line.device());
+  }
+
+  /** Whether a line that was listed in this region may be in another by now. */
+  boolean mayHaveTaken(Line line) {
+    Drain moving = mirror.view().drains().moving();
+    return (layout().keeperOf(shard.region(), line.device()) != shard.region()
+            && !layout().drains().isLost(shard.region()))
+        || (moving != null
+            && moving.needs(shard.region())
+            && moving.region() == regionOf(line)
+            && isElsewhere(line));
+  }
+
+  boolean awaits(Line line) {
+    return isDue() && awaits(regionOf(line), line.device());
+  }
+
+  boolean awaits(StoreCommand.FromServer command) {
+    return switch (command) {
+      case StoreCommand.Mint mint ->
+          isDue() && awaits(regionOf(mint.device(), mint.standIn()), mint.device());
+      case StoreCommand.Redeem redeem -> awaits(redeem.line());
+      default -> false;
+    };
+  }
+
+  private boolean awaits(int region, String device) {
+    Drain due = due();
+    return due != null && due.region() == region && due.stepOf(device, layout()) == due.done();
+  }
+
+  boolean awaits(Growth.Step step) {
+    Drain due = due();
+    return due != null && due.done() == step.number();
+  }
+
+  /** Whether a step to this shard has begun, and not arrived. */
+  boolean isDue() {
+    return due() != null;
+  }
+
+  /** The same, for a step that had begun by this index. */
+  boolean isDueAt(long markIndex) {
+    Drain due = due();
+    return due != null && due.movedAt() <= markIndex;
+  }
+
+  boolean hasSentSince(long markIndex) {
+    return leftAtIndex > markIndex;
+  }
+
+  /** The region that the device's record names, or -1 if it has none. */
+  private int regionOf(String device) {
+    Device record = mirror.view().estate().devices().get(device);
+    return record == null ? -1 : layout.indexOf(record.region());
+  }
+
+  /** Of the step that began at this index. */
+  Parcel parcel(long beganAt, int number) {
+    if (beganAt != leftAtIndex || number < 0 || number >= outgoing.size()) {
+      throw new Refused(Refusal.NO_STORE);
+    }
+    return outgoing.get(number);
+  }
+
+  /** Call it whenever the mirror has moved on from this view. */
+  void follow(View before, long nowMs) {
+    if (before.drains().equals(mirror.view().drains())) {
+      return;
+    }
+    Drain wasMoving = before.drains().moving();
+    if (wasMoving != null) {
+      letGo(wasMoving, mirror.view().drains().of(wasMoving.region()), nowMs);
+    }
+    for (Drain drain : mirror.view().drains().all()) {
+      Drain old = before.drains().of(drain.region());
+      boolean goesOn = old != null && old.id() == drain.id();
+      send(drain, old != null && goesOn ? old.begun() : 0, nowMs);
+      int here =
+          old == null || !goesOn ? 0 : old.done() + (received.isOf(old) && received.whole ? 1 : 0);
+      if (isInAny(here, drain.done(), drain::receiverOf)) {
+        // This shard once said that it had them, and their sender has let them go.
+        lines.get().mayHaveMissedLogins(tokens.newestMint());
+        lines.get().stateLost(0, false, nowMs);
+      }
+    }
+    if (before.drains().newestSplit() != mirror.view().drains().newestSplit()) {
+      tokens.dropIf(
+          token -> regionOf(token) >= 0 && !keeps(regionOf(token), token.minted().device()));
+    }
+  }
+
+  /**
+   * Takes a step's parcels in order. A sender that has lost state packs them again.
+   *
+   * @param forgotAtMs this shard may have forgotten that it had a parcel which left before then
+   */
+  void receive(long drain, Parcel parcel, long forgotAtMs, long nowMs) {
+    Drain due = due();
+    if (due == null
+        || due.id() != drain
+        || due.done() != parcel.step().number()
+        || mirror.index() < parcel.terms().markIndex()) {
+      throw new Refused(Refusal.CONFLICT);
+    }
+    int next = received.isOf(due) && received.leftAtMs == parcel.leftAtMs() ? received.parcels : 0;
+    if (parcel.number() > next) {
+      throw new Refused(Refusal.CONFLICT);
+    } else if (parcel.number() < next) {
+      return;
+    }
+    boolean inDoubt =
+        parcel.leftAtMs() < Math.max(forgotAtMs, named().terms().loss().lastEndOfTokensMs());
+    tokens.takeBack(parcel.tokens());
+    tokens.adopt(inDoubt ? List.of() : parcel.tokens(), parcel.newestMint());
+    named().share(parcel.terms().loss().endingNoTokens());
+    for (Entry entry : parcel.entries()) {
+      named().book.merge(entry, regionOf(entry.line()) == due.region(), inDoubt, nowMs);
+    }
+    received = new Receipt(drain, due.done(), parcel.leftAtMs(), next + 1, parcel.isLast());
+  }
+
+  FrozenPart freeze() {
+    return FrozenPart.all(
+        FrozenPart.ofLongs(leftAtIndex),
+        FrozenPart.of(RECEIPTS, List.of(received)),
+        FrozenPart.of(PARCELS, outgoing));
+  }
+
+  void restore(DataInputStream in) throws IOException {
+    leftAtIndex = in.readLong();
+    received = RECEIPTS.readAll(in).getFirst();
+    outgoing = PARCELS.readAll(in);
+  }
+
+  /** Logins whose step was called off go back in the book. Its tokens may have been spent. */
+  private void letGo(Drain was, @Nullable Drain now, long nowMs) {
+    if (now != null && now.id() == was.id() && now.done() == was.done()) {
+      return;
+    }
+    if (now == null || now.splitAt() > was.id()) {
+      outgoing.forEach(
+          parcel -> parcel.entries().forEach(it -> named().book.merge(it, true, true, nowMs)));
+    }
+    outgoing = List.of();
+  }
+
+  /** Only a shard that has lost state finds a step of its own done before it has sent it. */
+  private void send(Drain drain, int first, long nowMs) {
+    if (isInAny(first, drain.done(), drain::senderOf)) {
+      Predicate<String> gone =
+          device -> !drain.isMoving() || drain.stepOf(device, layout()) < drain.done();
+      tokens.dropIf(tokensOf(drain, gone));
+      named().remove(gone, line -> goesWith(drain, regionOf(line)));
+    }
+    int step = drain.done();
+    if (first <= step && step < drain.begun() && drain.senderOf(step).equals(shard)) {
+      Predicate<String> leaving = device -> drain.stepOf(device, layout()) == step;
+      var label = new Growth.Step(0, step);
+      leftAtIndex = drain.movedAt();
+      outgoing =
+          Parcel.pack(
+              label,
+              tokens.sendAbroad(tokensOf(drain, leaving), drain.receiverOf(step), label),
+              tokens.newestMint(),
+              named().remove(leaving, line -> goesWith(drain, regionOf(line))),
+              named().terms(),
+              nowMs);
+    }
+  }
+
+  private Predicate<Tokens.Unspent> tokensOf(Drain drain, Predicate<String> devices) {
+    return token -> devices.test(token.minted().device()) && goesWith(drain, regionOf(token));
+  }
+
+  /** A region that is drained keeps nothing, so that no listing needs it while it is off. */
+  private static boolean goesWith(Drain drain, int region) {
+    return drain.isAway() || region == drain.region();
+  }
+
+  private boolean isInAny(int firstStep, int end, IntFunction<Layout.Shard> party) {
+    return IntStream.range(firstStep, end).mapToObj(party).anyMatch(shard::equals);
+  }
+
+  private @Nullable Drain due() {
+    Drain drain = mirror.view().drains().moving();
+    return drain != null
+            && drain.begun() > drain.done()
+            && drain.receiverOf(drain.done()).equals(shard)
+            && !(received.isOf(drain) && received.whole)
+        ? drain
+        : null;
+  }
+
+  private int regionOf(Line line) {
+    return line.standIn() < 0 ? regionOf(line.device()) : line.standIn();
+  }
+
+  private int regionOf(Tokens.Unspent token) {
+    return regionOf(token.minted().device(), token.standIn());
+  }
+
+  private int regionOf(String device, Optional<StandIn> standIn) {
+    return standIn.map(StandIn::region).orElseGet(() -> regionOf(device));
+  }
+
+  private Layout layout() {
+    if (!layout.growths().equals(mirror.view().growths())) {
+      layout = new Layout(layout.regions(), mirror.view().growths());
+    }
+    return layout;
+  }
+
+  private NamedLines named() {
+    return (NamedLines) lines.get();
+  }
+}
