@@ -4,10 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A growing buffer of encoded values. What is public is for {@link RecordCode}. */
 public final class Sink {
-  private byte[] bytes = new byte[256];
+  /** Each thread's buffer for short values, or null while one of its sinks has that. */
+  private static final ThreadLocal<byte @Nullable []> SPARE = new ThreadLocal<>();
+
+  private static final int FIRST_BYTES = 1024;
+
+  private final byte[] first;
+  private byte[] bytes;
   private int length;
 
   /** The feature level that values are written at. */
@@ -15,6 +22,10 @@ public final class Sink {
 
   Sink(int level) {
     this.level = level;
+    byte[] spare = SPARE.get();
+    SPARE.set(null);
+    first = spare == null ? new byte[FIRST_BYTES] : spare;
+    bytes = first;
   }
 
   /** States the level, as a negative number. The first level has no label. */
@@ -69,7 +80,9 @@ public final class Sink {
     length += values.length * Long.BYTES;
   }
 
+  /** This ends the sink, whose buffer goes to the thread's next one. */
   byte[] toArray() {
+    SPARE.set(first);
     return Arrays.copyOf(bytes, length);
   }
 

@@ -31,10 +31,10 @@ record FileFormat(String letters, int version) {
     void writeTo(DataOutputStream out) throws IOException;
   }
 
-  void write(OutputStream sink, Content content) throws IOException {
+  void write(OutputStream sink, int bufferBytes, Content content) throws IOException {
     var checked = new CheckedOutputStream(sink, new CRC32C());
     var out =
-        new DataOutputStream(new BufferedOutputStream(checked)) {
+        new DataOutputStream(new BufferedOutputStream(checked, bufferBytes)) {
           @Override
           public void close() {
             // The content may close what it is given, but the checksum is still to come.
@@ -50,7 +50,7 @@ record FileFormat(String letters, int version) {
 
   /** Writes and syncs a file that is still to be {@linkplain DurableFile#rename renamed}. */
   void writeDraft(Path draft, Content content) throws IOException {
-    DurableFile.writeDraft(draft, out -> write(out, content));
+    DurableFile.writeDraft(draft, out -> write(out, BUFFER_BYTES, content));
   }
 
   /** Checks the frame that takes up this many bytes at the start of a file. */

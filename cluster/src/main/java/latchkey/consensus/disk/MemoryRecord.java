@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemoryRecord implements PromiseRecord {
   private static final FileFormat FORMAT = new FileFormat("LKPR", 1);
+  private static final int USUAL_BYTES = 256;
 
   private final Path runDirectory;
   private final Path file;
@@ -79,9 +80,10 @@ public final class MemoryRecord implements PromiseRecord {
     if (channel == null) {
       throw new IllegalStateException("the run has not begun");
     }
-    var bytes = new ByteArrayOutputStream(256);
+    var bytes = new ByteArrayOutputStream(USUAL_BYTES);
     FORMAT.write(
         bytes,
+        USUAL_BYTES,
         out -> {
           out.writeUTF(owner);
           out.writeLong(promise.term());

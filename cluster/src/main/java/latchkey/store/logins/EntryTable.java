@@ -257,10 +257,9 @@ public final class EntryTable {
     if (index != null) {
       index.forEach(least, most, found::add);
     }
-    return found.stream()
-        .filter(packed -> wanted.test(Head.in(packed)))
-        .sorted(Comparator.comparingLong(packed -> Head.in(packed).number()))
-        .toList();
+    found.removeIf(packed -> !wanted.test(Head.in(packed)));
+    found.sort(Comparator.comparingLong(packed -> Head.in(packed).number()));
+    return found;
   }
 
   private byte @Nullable [] find(Class<?> kind, Line line) {

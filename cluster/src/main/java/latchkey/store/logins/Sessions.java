@@ -102,7 +102,7 @@ public record Sessions(
   }
 
   Sessions allEnded() {
-    return with(List.of(), 0, without(_ -> true).gone);
+    return with(List.of(), 0, started.isEmpty() ? last(MOST_ENDED, gone) : without(_ -> true).gone);
   }
 
   Sessions owing(int stops) {
