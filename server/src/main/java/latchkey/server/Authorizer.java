@@ -282,7 +282,7 @@ public final class Authorizer {
           asker.auditFields(
               "outcome",
               outcome,
-              core.loggable(asker.user()),
+              core.userNames.loggable(asker.user()),
               "command",
               command == null ? "" : ArgumentLists.plain(command));
       boolean lookUp = command == null && asker.device().platform().looksUpBeforeLogin();

@@ -10,7 +10,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import latchkey.consensus.Done;
 import latchkey.consensus.MemberStatus;
@@ -24,9 +23,6 @@ import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.LocalLock;
 import latchkey.model.LocalLocks;
-import latchkey.model.LoginName;
-import latchkey.model.Names;
-import latchkey.model.Refusal;
 import latchkey.model.Settings;
 import latchkey.model.Standing;
 import latchkey.runtime.HealthLog;
@@ -47,7 +43,6 @@ public final class Broker {
    */
   public record Status(Standing standing, long markIndex, long confirmationAgeMs) {}
 
-  private static final long UPGRADE_NEWS_MS = 400;
   private static final int MAX_OPENED_SECRETS = 100_000;
 
   private final Core core;
@@ -135,6 +130,10 @@ public final class Broker {
     return mints;
   }
 
+  public UserNames userNames() {
+    return core.userNames;
+  }
+
   public Logins logins() {
     return logins;
   }
@@ -184,11 +183,6 @@ public final class Broker {
     return core.audit;
   }
 
-  /** The user's name if it may go in a log, and else nothing. */
-  public String loggable(String user) {
-    return core.loggable(user);
-  }
-
   public Settings settings() {
     return core.settings;
   }
@@ -211,36 +205,6 @@ public final class Broker {
 
   public View view() {
     return core.view();
-  }
-
-  /** Reads the user name that a device has sent. The first feature level has no numbered names. */
-  public LoginName loginName(int level, String typed) {
-    return Feature.COUNTED_SHELLS.isOnAt(level)
-        ? core.loginName(typed, level)
-        : new LoginName(Names.fold(typed), 0);
-  }
-
-  /**
-   * Makes a device's request at the feature level by which its user's name is to be read. A name
-   * with a tag or a number may come from a server that heard of the upgrade first, so it waits a
-   * little.
-   */
-  public <T> CompletableFuture<T> atLevelFor(
-      String user, IntFunction<CompletableFuture<T>> request) {
-    LoginName name = LoginName.parse(user);
-    Feature needed = name.isTagged() ? Feature.LOGIN_NAMES : Feature.COUNTED_SHELLS;
-    int level = view().level();
-    if (needed.isOnAt(level) || name.isPlain()) {
-      return request.apply(level);
-    }
-    boolean isCurrent = core.lease.standing() == Standing.CURRENT;
-    long waitMs = name.isTagged() ? Core.HOLD_MS : isCurrent ? UPGRADE_NEWS_MS : 0;
-    CompletableFuture<T> result =
-        core.loop
-            .call(() -> core.progress.await(() -> needed.isOnAt(core.mirror.level()), waitMs))
-            .thenCompose(_ -> request.apply(view().level()));
-    // The request counts its own time only from the end of that wait.
-    return core.failingAfter(Core.DEVICE_PATIENCE_MS, Refusal.NO_LEASE, result);
   }
 
   public Status status() {
@@ -367,12 +331,7 @@ public final class Broker {
     wellness.writeTo(new HealthLog(core.loop, core.around.self().id()));
     new Follower(core.around, core.witness, core.mirror, new Leaseholder(wellness)).start();
     opening.watch();
-    startDepositors();
-  }
-
-  /** Call it again whenever shards may have been added. */
-  private void startDepositors() {
-    layout().shards().forEach(shard -> core.depositorOf(shard).start());
+    core.depositors.start();
   }
 
   private final class Leaseholder implements Follower.Owner {
@@ -407,7 +366,7 @@ public final class Broker {
     public CompletableFuture<?> accept(Page page) {
       core.mirror.accept(page);
       core.enforce(core.localLocks().unsettledBy(core.view().marks()));
-      startDepositors();
+      core.depositors.start();
       arrivals.reached(core.mirror.index());
       core.progress.recheck();
       return completedFuture(Done.DONE);
@@ -426,7 +385,7 @@ public final class Broker {
       opening.renewed();
       reporting.accept(renewal);
       if (Feature.QUIET_SERVERS.isOnAt(core.mirror.level())) {
-        core.depositorOf(layout().witnessOf(region())).heardOfOldest(renewal.oldestDepositMs());
+        core.depositors.of(layout().witnessOf(region())).heardOfOldest(renewal.oldestDepositMs());
       }
     }
 

@@ -17,13 +17,10 @@ import latchkey.consensus.Surroundings;
 import latchkey.directory.DirectoryClient;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
-import latchkey.model.Abbreviations;
 import latchkey.model.Device;
 import latchkey.model.Keyring;
 import latchkey.model.Layout;
 import latchkey.model.LocalLocks;
-import latchkey.model.LoginName;
-import latchkey.model.Platform;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Settings;
@@ -59,22 +56,16 @@ final class Core {
   final StoreClient witness;
   private final Map<Layout.Shard, StoreClient> shards;
 
-  private final Abbreviations abbreviations = new Abbreviations();
-
   /** Rechecked whenever the mirror moves. */
   final Gate progress;
 
-  private final Map<Layout.Shard, Depositor> depositors;
-
-  /** The one that has the server's real audit log. */
-  private final Core owner;
-
+  final UserNames userNames;
+  final Depositors depositors;
   final Turns turns;
   final Pressure pressure;
 
   Core(
       Surroundings direct, Keyring keyring, Audit audit, Mirror mirror, BooleanSupplier portsOpen) {
-    owner = this;
     around = direct.withDetoursThroughTheThirdRegion(this::reachesAnotherRegion);
     this.loop = around.loop();
     this.settings = around.settings();
@@ -92,14 +83,15 @@ final class Core {
     pressure.watch(turns::backlogMs);
     directory = new DirectoryClient(around);
     shards = new ConcurrentHashMap<>();
-    depositors = new ConcurrentHashMap<>();
+    userNames = new UserNames(this);
+    depositors = new Depositors(this);
     witness = shard(around.layout().witnessOf(around.self().region()));
   }
 
   /** The same parts, but another audit log. */
   Core(Core other, Audit audit) {
     this.audit = audit;
-    owner = other.owner;
+    userNames = other.userNames;
     around = other.around;
     loop = other.loop;
     settings = other.settings;
@@ -141,33 +133,6 @@ final class Core {
     return localLocks().holds(signIn.principal())
         ? Refusal.LOCKED
         : foresight.againstUse(signIn, lease.timeMs());
-  }
-
-  /** A known principal's name, or nothing: the rest may be a secret, typed at the wrong prompt. */
-  String loggable(String user) {
-    return view().estate().accounts().get(loginName(user).principal()) == null ? "" : user;
-  }
-
-  LoginName loginName(String typed) {
-    return abbreviations.read(typed, view().estate());
-  }
-
-  /** As a request is read at this feature level. */
-  LoginName loginName(String typed, int level) {
-    return abbreviations.read(typed, view().estate(), level);
-  }
-
-  /** As a mint spells it for this device. */
-  String spell(LoginName name, Platform platform) {
-    return abbreviations.spell(name, platform, view().estate(), mirror.level());
-  }
-
-  Depositor depositorOf(Layout.Shard shard) {
-    return depositors.computeIfAbsent(
-        shard,
-        it ->
-            new Depositor(
-                owner, shard(it), it.region() == around.layout().indexOf(around.self().region())));
   }
 
   StoreClient shard(Layout.Shard shard) {

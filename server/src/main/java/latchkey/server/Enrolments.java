@@ -86,7 +86,7 @@ public final class Enrolments {
         "sign_in",
         by.map(signIn -> signIn.subject().id()).orElse(""),
         "user",
-        core.loggable(user),
+        core.userNames.loggable(user),
         "source",
         source);
   }

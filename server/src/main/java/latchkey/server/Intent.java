@@ -60,7 +60,7 @@ final class Intent {
     written.thenRun(() -> safe.complete(true));
     int own = core.around.layout().indexOf(core.around.self().region());
     for (int i = 0; i < Layout.REGIONS; i++) {
-      Depositor witness = core.depositorOf(new Layout.Shard((own + i) % Layout.REGIONS, 0));
+      Depositor witness = core.depositors.of(new Layout.Shard((own + i) % Layout.REGIONS, 0));
       core.loop.schedule(
           i * NEXT_WITNESS_MS,
           () -> {

@@ -102,7 +102,7 @@ public final class Logins {
     String name =
         core.view().estate().lineages().firstNameAt(asker.device().name(), asker.address());
     Digest request = Sameness.of(name, asker, protocolId);
-    Depositor depositor = core.depositorOf(token.shard());
+    Depositor depositor = core.depositors.of(token.shard());
     Bytes record = depositor.recordOf("redeem", fields(asker, "ok", attempt));
     return naming
         .ask(
@@ -264,7 +264,7 @@ public final class Logins {
           Stake.LOGIN.record(core, redemption.deposited(), "redeem", fields);
       if (token != null && redemption.deposited()) {
         long id = StoreCommand.Redeem.depositId(token.hash());
-        kept = core.depositorOf(token.shard()).settleAfter(id, kept);
+        kept = core.depositors.of(token.shard()).settleAfter(id, kept);
       }
       return core.failingAfter(
               startMs + LAST_MOMENT_MS - core.loop.monotonicMs(),
@@ -292,7 +292,7 @@ public final class Logins {
     return asker.auditFields(
         "outcome",
         outcome,
-        core.loggable(asker.user()),
+        core.userNames.loggable(asker.user()),
         "protocol",
         asker.protocol(),
         "attempt",
@@ -305,7 +305,7 @@ public final class Logins {
         outcome,
         redemption.refusal().isEmpty() && !redemption.resend()
             ? asker.user()
-            : core.loggable(asker.user()),
+            : core.userNames.loggable(asker.user()),
         "protocol",
         asker.protocol(),
         "token",

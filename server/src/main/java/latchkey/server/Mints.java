@@ -109,7 +109,7 @@ public final class Mints {
       return "";
     }
     boolean mayBeRetired = offered.isPlain() && device.platform().looksUpBeforeLogin();
-    return core.spell(
+    return core.userNames.spell(
         offered.isOfASignIn() || mayBeRetired
             ? view.names().standingName(offered.principal(), device.name())
             : offered,
@@ -198,7 +198,7 @@ public final class Mints {
       long deadlineMs = Math.min(core.loop.monotonicMs() + TIMEOUT_MS, latestMs);
       String id = id();
       String[] record = Core.withOutcome("ok", fields, List.of("token", id));
-      Depositor depositor = core.depositorOf(home);
+      Depositor depositor = core.depositors.of(home);
       var decision =
           core.shard(home)
               .prepare(
@@ -212,7 +212,7 @@ public final class Mints {
           .thenApplyAsync(
               issued -> {
                 var name = new LoginName(signIn.principal(), issued.number());
-                String user = core.spell(name, device.platform());
+                String user = core.userNames.spell(name, device.platform());
                 CompletableFuture<?> kept =
                     Stake.GRANT.record(core, issued.deposited(), "mint", record);
                 return new Issue(
@@ -235,7 +235,7 @@ public final class Mints {
       String[] all = fields;
       if (token != null && why.undecided() && why != Refusal.OVERLOADED) {
         standIns.suspect(token.shard());
-        core.depositorOf(token.shard()).failed(StoreCommand.Mint.depositId(serial), deposit, why);
+        core.depositors.of(token.shard()).failed(StoreCommand.Mint.depositId(serial), deposit, why);
         all = Stream.concat(Stream.of(fields), Stream.of("token", id())).toArray(String[]::new);
       }
       core.auditRefusal(Optional.of(signIn), why, "mint", all);

@@ -105,7 +105,7 @@ public final class SignIns {
                               () -> tryCode(name, password, code, requestId, source)));
             }),
         "user",
-        core.loggable(name),
+        core.userNames.loggable(name),
         "source",
         source);
   }

@@ -63,7 +63,7 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
 
   Asker asker(String user, String port, String remoteAddress, boolean overRadius) {
     return Asker.of(
-            broker.loginName(broker.view().level(), user),
+            broker.userNames().fromADevice(broker.view().level(), user),
             device,
             address,
             user,
@@ -84,12 +84,18 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
     String user = asker.user();
     return asker.line().number() != 0 || !LoginName.hasSuffix(user)
         ? request.apply(asker)
-        : broker.atLevelFor(
-            user,
-            _ ->
-                request.apply(
-                    asker(user, asker.port(), asker.remoteAddress(), asker.line().isOverRadius())
-                        .onlyFor(asker.provenFor())));
+        : broker
+            .userNames()
+            .atLevelFor(
+                user,
+                _ ->
+                    request.apply(
+                        asker(
+                                user,
+                                asker.port(),
+                                asker.remoteAddress(),
+                                asker.line().isOverRadius())
+                            .onlyFor(asker.provenFor())));
   }
 
   /** What the user is told, which for a name that is out of use includes the one to use. */
@@ -150,7 +156,7 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
 
   /** Records a request of a kind that is always refused, so that the broker never saw it. */
   void auditUnsupported(String event, Asker asker, String details) {
-    String user = broker.loggable(asker.user());
+    String user = broker.userNames().loggable(asker.user());
     broker
         .audit()
         .noteStranger(

@@ -264,7 +264,7 @@ public final class Server extends Node {
                   request.apply(
                       broker,
                       Asker.of(
-                          broker.loginName(level, caller.user()),
+                          broker.userNames().fromADevice(level, caller.user()),
                           record,
                           Prefix.of(source),
                           caller.user(),
@@ -274,7 +274,7 @@ public final class Server extends Node {
           boolean isTagged = LoginName.parse(caller.user()).isTagged();
           return isBlank
               ? atLevel.apply(isTagged ? Level.NEWEST : world.firstLevel())
-              : broker.atLevelFor(caller.user(), atLevel);
+              : broker.userNames().atLevelFor(caller.user(), atLevel);
         },
         value ->
             value == null || isForNoDevice(value) ? Outcome.UNKNOWN_BOX : outcomeOf.apply(value));
