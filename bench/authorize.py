@@ -61,6 +61,8 @@ def up(args):
     write_rows(args.dir / "commands.tsv", policy.commands(chance))
     write_rows(args.dir / "rules.tsv", policy.RULES)
     (args.dir / "key").write_text(key)
+    peer = policy.for_tac_plus_ng(key, [user for _, user, *_ in sessions], len(server_cpus))
+    (args.dir / "tac_plus-ng.cfg").write_text(peer)
     (args.dir / "target").write_text(server["tacacs"])
 
 
@@ -121,7 +123,7 @@ def main():
     lab = argparse.ArgumentParser(add_help=False)
     lab.add_argument("--dir", required=True, type=lambda text: Path(text).resolve())
     load = argparse.ArgumentParser(add_help=False)
-    load.add_argument("generator", help="the checking load generator; see docs/performance.md")
+    load.add_argument("generator", help="tacload.c, built as its first lines say")
     load.add_argument("--shape", action="append", choices=SHAPES, help="default: each")
     load.add_argument("--spin", action="store_true", help="the generator never sleeps")
     load.add_argument("--rounds", type=int, default=3)

@@ -63,3 +63,16 @@ def commands(random):
         for line in lines
         for _ in range(VARIANTS)
     ]
+
+
+def for_tac_plus_ng(key: str, users: list[str], workers: int) -> str:
+    """Its configuration, with the same rules. It is given a command with its closing <cr>."""
+    lines = ["id = spawnd {", "background = no", "listen { address = 127.0.0.1 port = 4949 }"]
+    lines += [f"spawn {{ instances min = {workers} instances max = {workers} users max = 16000 }}"]
+    lines += ["}", "id = tac_plus-ng {", f'device all {{ address = 127.0.0.0/8 key = "{key}"']
+    lines += ["single-connection = yes }", "profile bench { script { if (service == shell) {"]
+    for effect, pattern in RULES:
+        escaped = pattern.replace("/", r"\/")
+        lines.append(f"if (cmd =~ /(?i)^({escaped})( <cr>)?$/) {effect}")
+    lines += ["} deny } }", *(f"user {user} {{ profile = bench }}" for user in users), "}"]
+    return "\n".join(lines) + "\n"
