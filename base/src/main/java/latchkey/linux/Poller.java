@@ -60,7 +60,8 @@ public final class Poller implements Executor, AutoCloseable {
   private boolean closed;
 
   public Poller() {
-    watch(alarm, () -> linux.call(Call.READ, alarm, argument.address(), Long.BYTES), true, false);
+    // Each write is an edge, so the counter need never be read.
+    watchEdges(alarm, () -> {}, false);
   }
 
   /** Takes over closing the descriptor. Costs a system call only if the interest changes. */
@@ -120,8 +121,11 @@ public final class Poller implements Executor, AutoCloseable {
     runTasks(Integer.MAX_VALUE);
   }
 
-  /** The first half of {@link #poll}. A task ends the wait, but is not run. */
-  public void pollDescriptors(long timeoutUs) {
+  /**
+   * The first half of {@link #poll}. A task ends the wait, but is not run. True if more may be
+   * ready than it has served.
+   */
+  public boolean pollDescriptors(long timeoutUs) {
     // Raised before the tasks are looked at, so a task is either seen here or sounds the alarm.
     asleep.set(true);
     int ready = await(tasks.isEmpty() ? timeoutUs : 0);
@@ -132,6 +136,7 @@ public final class Poller implements Executor, AutoCloseable {
         watcher.ready();
       }
     }
+    return ready == MAX_EVENTS;
   }
 
   /**

@@ -89,7 +89,10 @@ final class Worker {
   private void turn() {
     long startMs = monotonicMs();
     long sleepMs = Math.min(deadlines.settle(startMs), startMs + SWEEP_MS) - startMs;
-    poller.pollDescriptors(MILLISECONDS.toMicros(sleepMs));
+    if (poller.pollDescriptors(MILLISECONDS.toMicros(sleepMs))) {
+      // Or each door, with all who wait at it, would count as one among thousands of busy sockets.
+      doors.forEach(Door::ready);
+    }
     batch.serve();
     if (longestWaitMs >= 0) {
       long nowMs = monotonicMs();
@@ -151,13 +154,15 @@ final class Worker {
     /** How many are probably queued. An accept that finds none costs more than another poll. */
     private int expected = 1;
 
+    private boolean isOpen;
+
     Door(int listening) {
       this.listening = listening;
     }
 
     @Override
     public void ready() {
-      for (int taken = 0; taken < expected; taken++) {
+      for (int taken = 0; isOpen && taken < expected; taken++) {
         int fd = sockets.accept(listening);
         if (fd >= 0) {
           take(fd, sockets.peer());
@@ -174,6 +179,7 @@ final class Worker {
     }
 
     void watch(boolean wanted) {
+      isOpen = wanted;
       poller.watch(listening, this, wanted, false);
     }
   }

@@ -14,7 +14,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -56,6 +58,48 @@ class TacacsListenerTest {
     try (Socket socket = connect(ADDRESS)) {
       socket.getOutputStream().write(opening(SHOW, 1, false));
       assertThat(lastReply(socket)).isEqualTo(device.outOfTime());
+    }
+  }
+
+  @Test
+  void newConnectionsTakeTurnsWithThousandsOfBusyHeldOnes() throws Exception {
+    int held = 2048;
+    int fresh = 200;
+    var sockets = new ArrayList<Socket>();
+    var blocked = new CompletableFuture<Void>();
+    var allQueued = new CompletableFuture<AuthorizationReply>();
+    var asked = new AtomicInteger();
+    var recordsByTheLastCommand = new CompletableFuture<Integer>();
+    var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (var large = TacacsListener.open(anyPort, device, () -> 2 * held, 2 * held, 1)) {
+      for (int i = 0; i <= held; i++) {
+        sockets.add(new Socket(anyPort.getAddress(), large.port(), ADDRESS, 0));
+        ask(sockets.getLast(), opening(SHOW, 1, true));
+      }
+      device.decision =
+          () -> {
+            blocked.complete(null);
+            if (asked.getAndIncrement() == held) {
+              recordsByTheLastCommand.complete(device.records.size());
+            }
+            return CompletableFuture.completedFuture(allQueued.join());
+          };
+      for (Socket socket : sockets) {
+        socket.getOutputStream().write(opening(SHOW, 2, true));
+        blocked.join();
+      }
+      for (int i = 0; i < fresh; i++) {
+        sockets.add(new Socket(anyPort.getAddress(), large.port(), ADDRESS, 0));
+        sockets.getLast().getOutputStream().write(opening(FakeDevice.STOP, 1, false));
+      }
+
+      allQueued.complete(PERMIT);
+
+      assertThat(recordsByTheLastCommand.join()).isEqualTo(fresh);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
     }
   }
 
