@@ -36,4 +36,11 @@ sealed interface Call {
    */
   @Since(4)
   record Onward(String target, byte[] call, Lane lane, long timeoutMs) implements Call {}
+
+  /** As {@link Describe}, as soon as the member leads, or after a moment if it does not. */
+  @Since(5)
+  record AwaitLead() implements Call {
+    /** Less than the silence after which {@link Detours} look for another way. */
+    static final long PATIENCE_MS = 250;
+  }
 }

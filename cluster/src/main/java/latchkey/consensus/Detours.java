@@ -119,8 +119,7 @@ public final class Detours implements Link {
     long countedSinceMs = Long.MIN_VALUE / 2;
     int answers;
 
-    /** Not at once, since a process that has just started has better uses for its CPU. */
-    long readyAgainAtMs = loop.monotonicMs() + READY_PERIOD_MS;
+    long readyAgainAtMs = Long.MIN_VALUE;
 
     boolean watching;
 

@@ -94,6 +94,8 @@ public final class GroupService<Q> implements Service {
     return switch (Call.CODEC.decode(call)) {
       case Call.ReadClock() -> encoded(completedFuture(replica.clock().read()), level);
       case Call.Describe() -> encoded(completedFuture(status()), level);
+      case Call.AwaitLead() ->
+          encoded(replica.awaitLead(Call.AwaitLead.PATIENCE_MS).thenApply(_ -> status()), level);
       case Call.Ask ask -> encoded(answer(caller, allowed(caller, ask, level)), level);
       case Call.Relay relay -> relay(caller, relay, level);
       case Call.Relayed(Identity origin, byte[] passed) -> {

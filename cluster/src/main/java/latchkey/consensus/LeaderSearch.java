@@ -1,8 +1,10 @@
 package latchkey.consensus;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import latchkey.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,9 @@ final class LeaderSearch {
   interface Client {
     /** May fail, and does so for a relayed route if the follower is of an older release. */
     CompletableFuture<MemberStatus> describe(Route route);
+
+    /** See {@link Call.AwaitLead}. Fails at a feature level that lacks it. */
+    CompletableFuture<MemberStatus> awaitLead(Route route);
 
     /**
      * This route leads to the leader.
@@ -54,6 +59,7 @@ final class LeaderSearch {
   private static final long SLOWEST_ANSWERS_MS = 2000;
   private static final long LONGEST_REST_MS = 300;
   private static final int RESTS_PER_WAIT = 8;
+  private static final long NEAR_MS = 20;
 
   /** Each takes a turn of the leader's loop, and a busy leader reads a full link in fewer. */
   private static final int OVERTAKINGS_FOR_A_RELAY = 4;
@@ -89,6 +95,9 @@ final class LeaderSearch {
 
   /** The questions that have had no answer yet, by their routes. */
   private final Map<Route, Question> open = new HashMap<>();
+
+  /** The members that will say so at once if they take the lead. */
+  private final Set<Route> awaited = new HashSet<>();
 
   LeaderSearch(Loop loop, List<String> members, Client client) {
     this.loop = loop;
@@ -191,12 +200,37 @@ final class LeaderSearch {
       if (!asked.relayed() && waitingSinceMs <= nowMs - RELAY_AFTER_MS) {
         ask(new Route(asked.member(), true));
       }
+      if (!asked.relayed()) {
+        awaitLead(asked);
+      }
     } else if (route == null || status.term() >= term) {
       if (asked.relayed()) {
         answeredByRelay(asked, status.term(), askedAtMs);
       } else if (!lagsBehindRelay(status.term(), nowMs - askedAtMs)) {
         follow(asked, status.term());
       }
+    }
+  }
+
+  /** For a group of this region that has lost a leader which this client knew. */
+  private void awaitLead(Route follower) {
+    long askedAtMs = loop.monotonicMs();
+    boolean searching = firstSearchAtMs != NEVER && askedAtMs - searchedAtMs <= 2 * PERIOD_MS;
+    if (term > 0
+        && searching
+        && quickestMs.getOrDefault(follower, NEVER) < NEAR_MS
+        && awaited.add(follower)) {
+      client
+          .awaitLead(follower)
+          .whenComplete((_, _) -> awaited.remove(follower))
+          .thenAccept(
+              status -> {
+                if (status.leader()) {
+                  answered(follower, status, askedAtMs);
+                } else if (loop.monotonicMs() - askedAtMs >= PERIOD_MS) {
+                  awaitLead(follower);
+                }
+              });
     }
   }
 

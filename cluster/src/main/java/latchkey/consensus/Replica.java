@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.runtime.Gate;
 import latchkey.runtime.Loop;
 import latchkey.runtime.Slowest;
 import latchkey.wire.AboveLevelException;
@@ -70,6 +71,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   private final Pace pace;
   private final long run;
   private final GroupClock clock;
+  private final Gate lead;
   private final Deque<Offered> queue = new ArrayDeque<>();
   private final Map<Long, Batch> inFlight = new LinkedHashMap<>();
   private final Slowest commits = new Slowest(MemberStatus.WINDOW_MS);
@@ -110,6 +112,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     this.pace = pace;
     this.run = random.nextLong();
     this.clock = new GroupClock(loop);
+    lead = new Gate(loop);
     appliedAtMs = loop.monotonicMs();
   }
 
@@ -195,6 +198,10 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     return isLeader() && slowestCommitMs() < limitMs;
   }
 
+  CompletableFuture<Boolean> awaitLead(long timeoutMs) {
+    return lead.await(this::isLeader, timeoutMs);
+  }
+
   /** The member that is believed to lead. */
   @Nullable String leader() {
     return log.leader();
@@ -266,6 +273,9 @@ public final class Replica<C> implements ReplicatedLog.Listener {
       flushSoon();
     }
     onProgress.run();
+    if (isLeader()) {
+      lead.recheck();
+    }
   }
 
   @Override

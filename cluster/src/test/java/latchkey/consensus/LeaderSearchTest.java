@@ -55,6 +55,11 @@ class LeaderSearchTest implements LeaderSearch.Client {
   }
 
   @Override
+  public CompletableFuture<MemberStatus> awaitLead(Route route) {
+    return new CompletableFuture<>();
+  }
+
+  @Override
   public void found(Route route, boolean lastIsSound) {
     throw new AssertionError("nobody leads");
   }

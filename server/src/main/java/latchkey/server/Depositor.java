@@ -40,6 +40,8 @@ final class Depositor {
   /** For another region's shard, which needs this server only if it has none of its own. */
   private static final long FROM_AFAR_MS = 15_000;
 
+  private static final long FIRST_FROM_AFAR_MS = 2000;
+
   private static final long STUCK_MS = 1000;
   private static final long WARY_MS = 5000;
   private static final long TIMEOUT_MS = 3000;
@@ -83,7 +85,8 @@ final class Depositor {
       return;
     }
     started = true;
-    askLater();
+    // The first question to a far shard also opens the ways to it, which no command has time for.
+    ask = core.loop.schedule(near ? ASK_MS : FIRST_FROM_AFAR_MS, this::askNow);
   }
 
   /**

@@ -104,6 +104,18 @@ class OneLinkDownTest {
     assertEastServes(world, shell);
   }
 
+  @InWorlds
+  void norAtAServerThatStartedAFewSecondsAgo(long seed) {
+    World world = farApart(seed);
+    Shell shell = world.region(WEST).logIn(MONITOR, ROUTER);
+    world.network().cut(EAST.number(), WEST.number());
+
+    world.region(EAST).server().restart();
+    world.runFor(ofSeconds(5));
+
+    assertEastServes(world, shell);
+  }
+
   /** With round trips of 240 ms, and seven of them to open a tunnel. */
   private static World farApart(long seed) {
     var world = World.threeRegions(seed);

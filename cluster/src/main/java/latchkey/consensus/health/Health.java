@@ -326,8 +326,8 @@ public final class Health {
         || doubt.term() != leader.doubtedTerm()
         || doubt.term() == deposedTerm
         || !(doubt.heard() || leader.isHeard())
-        || !isSound(other)
-        || !isSound(condition())) {
+        || !mayReplace(doubt.term(), other)
+        || !mayReplace(doubt.term(), condition())) {
       return;
     }
     int ahead = doubt.log().compareTo(member.log());
@@ -377,6 +377,11 @@ public final class Health {
         return;
       }
     }
+  }
+
+  /** A busy follower is better than no leader. */
+  private boolean mayReplace(long term, Condition follower) {
+    return leader.isGone(term) ? follower.able() : isSound(follower);
   }
 
   private boolean isSound(Condition follower) {

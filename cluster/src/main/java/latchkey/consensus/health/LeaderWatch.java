@@ -35,6 +35,7 @@ final class LeaderWatch {
   private volatile long doubtedTerm;
   private long askedAtMs = NEVER;
   private long lateAtMs = NEVER;
+  private long goneTerm;
 
   /** When the newest question was asked that has had its answer. */
   private long answeredUpToMs = NEVER;
@@ -66,6 +67,11 @@ final class LeaderWatch {
   /** The term whose leader is in doubt, or 0. */
   long doubtedTerm() {
     return doubtedTerm;
+  }
+
+  /** Whether the last question to this term's leader failed. Call it on the loop. */
+  boolean isGone(long term) {
+    return goneTerm == term;
   }
 
   /** Whether this follower would still refuse another's pre-vote, with some time to spare. */
@@ -106,8 +112,10 @@ final class LeaderWatch {
     if (failure != null
         && !(failure instanceof UnsupportedOperationException)
         && asked.equals(followed)) {
+      goneTerm = asked.term();
       lateAtMs = loop.monotonicMs();
     }
+    goneTerm = failure == null ? 0 : goneTerm;
     answeredUpToMs = Math.max(answeredUpToMs, questionAtMs);
     waits.answered(questionAtMs, loop.monotonicMs());
   }
