@@ -295,6 +295,10 @@ final class Rounds {
               watching = failure == null && replica.isLeader();
               if (watching) {
                 offer(localMember, applied.index());
+                // A far member may have told of it a moment sooner.
+                if (download.awaitsAFarSource()) {
+                  download.overtake(localMember, applied.index(), true);
+                }
                 watchFrom(Math.max(index, applied.index()));
               }
             });

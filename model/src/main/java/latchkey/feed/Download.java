@@ -172,6 +172,11 @@ public final class Download {
     }
   }
 
+  /** Whether the page that is awaited costs a round trip between regions. */
+  public boolean awaitsAFarSource() {
+    return running != null && !running.pages.source.equals(near);
+  }
+
   public boolean isRunning() {
     return running != null;
   }
