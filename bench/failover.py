@@ -77,6 +77,7 @@ def main() -> int:
     add("--checkout", type=lambda text: Path(text).resolve(), default=peak.BENCH.parent)
     add("--rate", type=float, default=3000, help="logins a second")
     add("--trials", type=int, default=5, help="of each fault")
+    parser.set_defaults(sign_ins=0, seconds=0)
     args = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="latchkey-bench-") as folder:
         args.dir = Path(folder).resolve()
