@@ -31,3 +31,20 @@ Limits, referrals and outages are errors that LDAP reports. Two kinds are silent
 An access rule that hides people cannot be seen at all, so many removals need a confirmation.
 
 Active Directory cuts `member` at 1,500 values. Searching people by the in-chain rule on `memberOf` needs no ranges, and follows nested groups too.
+
+## Speed
+
+One run each of `bench/sync.py`, with the whole lab, `slapd` and the command on four CPUs, no optimizing compiler, no start-up cache, and 80 ms between regions.
+
+| People | First sync | Nothing changed | 2% changed |
+|---|---|---|---|
+| 7,000 | 5.0 s | 2.8 s | 3.2 s |
+| 70,000 | 32.4 s | 13.0 s | 12.7 s |
+
+The first version met both targets, so nothing was tuned, and the second read's own cost was not measured.
+
+## Samba and Keycloak
+
+Tried once. Samba's AD had 1,604 people in one group, one of them through a nested group. The sync brought in all but the disabled one and the expired one, from the domain's root with its referrals.
+Keycloak 26.7.3 read the same domain. Its `LDAP_ID` equalled the GUID as the sync writes it, so `latchkey login --sso` worked with no other mapping.
+Asked for `acr` 2 with no such level set up, Keycloak signed the user in by password all the same. Only Latchkey's own check of the token refused it.

@@ -49,6 +49,7 @@ NEEDS = {
     "RestoreIT": Need(8, 160),
     "JdkTlsIT": Need(8, 60),
     "InteropIT": Need(8, 60),
+    "IdentityIT": Need(8, 60),
     "SshIT": Need(8, 60),
     "PlatformsIT": Need(8, 60),
     "RightsAndReadsIT": Need(8, 65),

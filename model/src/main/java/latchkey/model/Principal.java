@@ -55,10 +55,11 @@ public record Principal(
     if (!invites && !inviteGroups.isEmpty()) {
       throw Refused.invalid("'invite_groups' goes with the admin right invite.");
     }
-    if (adminRights.contains(AdminRight.INVENTORY) && (invites || !groups.isEmpty())) {
+    if (adminRights.contains(AdminRight.INVENTORY)
+        && (invites || !groups.isEmpty() || adminRights.contains(AdminRight.SYNC))) {
       throw Refused.invalid(
           "A principal with the right inventory could move any device into its own grants. So it"
-              + " logs in to no device, and has no groups and no right to invite.");
+              + " logs in to no device, and has no groups and no right to invite or sync.");
     }
   }
 

@@ -21,13 +21,17 @@ import java.util.stream.Stream;
 import latchkey.api.PrincipalSpec;
 import latchkey.api.SignInRequest;
 import latchkey.api.Sso;
+import latchkey.api.SyncRequest;
 import latchkey.cli.Launcher;
+import latchkey.cli.ldap.LdapPeople;
 import latchkey.client.Client;
 import latchkey.config.LabFile;
+import latchkey.config.LdapSyncFile;
 import latchkey.export.Certificates;
 import latchkey.lab.Lab;
 import latchkey.lab.demo.TestFleet;
 import latchkey.model.JobKey;
+import latchkey.runtime.Patience;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
@@ -80,17 +84,44 @@ class IdentityIT {
         assertThat(fleet.run(alice, router, "0", "show version")).isEqualTo("yes");
 
         String subject = subjectOf("alice");
+        Client slow = fleet.client(router).beginningNow();
+        var stale =
+            new SyncRequest(
+                "slow",
+                false,
+                JOB,
+                provider.issuer(),
+                LdapPeople.read(LdapSyncFile.read(dir.resolve("sync.yaml"))),
+                null);
         ldap.delete(person("alice"));
         assertThat(sync(0, "--dry-run"))
             .contains("would leave the plain login name retired for principal:alice");
         assertThat(sync(0)).contains("revoke principal:alice", "1 removed");
         assertThat(fleet.run(alice, router, "0", "show version")).isEqualTo("no (revoked)");
         assertThatThrownBy(() -> signOn(subject, "mfa")).hasMessageContaining("no engineer here");
+        assertThatThrownBy(slow.sync(TestFleet.signIn(slow, lab.file().adminKey()), stale)::join)
+            .hasMessageContaining("Other changes were saved");
       }
       assertThat(
               run(0, "audit", "--event", "sign_in", "--user", "alice", "--json", "--lab", labDir()))
           .contains("\"method\":\"sso\"", provider.issuer());
+      aCutHoldsUpNoLeaver();
     }
+  }
+
+  private void aCutHoldsUpNoLeaver() throws Exception {
+    lab.cut("east");
+    try (var ldap = slapd.asRoot()) {
+      ldap.delete(person("bob"));
+    }
+    assertThatThrownBy(
+            fleet.client(fleet.device("east-nxos-0")).beginSso("http://127.0.0.1:1/callback")::join)
+        .hasMessageContaining("directory majority");
+    Patience.await(
+        TestFleet.PATIENCE,
+        () -> lab.leader(List.of("west-directory", "central-directory")).isPresent(),
+        () -> "no leader");
+    assertThat(sync(0)).contains("revoke principal:bob");
   }
 
   private Lab labUp() throws Exception {

@@ -51,7 +51,7 @@ final class IdTokens {
       throw refused("is not valid: " + e.getMessage());
     }
     Object party = claims.getClaim("azp");
-    if (party != null && !party.equals(options.clientId())) {
+    if (claims.getAudience().size() > 1 || (party != null && !party.equals(options.clientId()))) {
       throw refused("was issued to another client");
     }
     checkStrength(claims);

@@ -65,6 +65,7 @@ public final class OidcProvider implements IdentityProvider {
   private static final Logger LOG = LoggerFactory.getLogger(OidcProvider.class);
   private static final int TIMEOUT_MS = 3000;
   private static final int MAX_KEYS_BYTES = 1 << 20;
+  private static final long WARNING_GAP_NANOS = Duration.ofMinutes(1).toNanos();
   private static final long REDISCOVER_NANOS = Duration.ofHours(1).toNanos();
 
   private final OidcOptions options;
@@ -72,6 +73,7 @@ public final class OidcProvider implements IdentityProvider {
   private final SSLSocketFactory sockets;
   private final Executor blocking;
   private volatile @Nullable Discovered discovered;
+  private volatile long warnedAtNanos = System.nanoTime() - WARNING_GAP_NANOS;
 
   private OidcProvider(OidcOptions options, Optional<String> clientSecret, Executor blocking)
       throws IOException {
@@ -230,7 +232,11 @@ public final class OidcProvider implements IdentityProvider {
           } catch (IOException | ParseException | JOSEException e) {
             String why =
                 "Cannot use the provider %s: %s".formatted(options.issuer(), e.getMessage());
-            LOG.debug(why, e);
+            long nowNanos = System.nanoTime();
+            if (nowNanos - warnedAtNanos >= WARNING_GAP_NANOS) {
+              warnedAtNanos = nowNanos;
+              LOG.warn(why);
+            }
             throw new Unavailable(why);
           }
         },

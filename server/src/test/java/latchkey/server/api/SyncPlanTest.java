@@ -214,6 +214,20 @@ class SyncPlanTest {
     }
   }
 
+  @Test
+  void aSyncCannotAlsoMoveDevicesIntoItsGrants() {
+    assertThatThrownBy(
+            () ->
+                new Principal(
+                    JOB,
+                    Principal.Kind.JOB,
+                    List.of(),
+                    false,
+                    List.of(AdminRight.SYNC, AdminRight.INVENTORY),
+                    List.of()))
+        .hasMessageContaining("or sync");
+  }
+
   private void promote(String name) {
     edit(new Edit.PutPrincipal(promoted(stored(name))));
   }

@@ -84,6 +84,9 @@ class IdTokensTest {
       claims.put(claim.getKey(), claim.getValue());
       assertRefused(signed(claims, key));
     }
+    Map<String, Object> shared = good();
+    shared.putAll(Map.of("aud", List.of("latchkey", "other"), "azp", "latchkey"));
+    assertRefused(signed(shared, key));
     for (String name : good().keySet()) {
       Map<String, Object> claims = good();
       claims.remove(name);

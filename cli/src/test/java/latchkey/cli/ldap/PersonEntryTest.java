@@ -1,0 +1,68 @@
+package latchkey.cli.ldap;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.unboundid.ldap.sdk.Entry;
+import com.unboundid.ldap.sdk.LDAPException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import latchkey.config.LdapSyncFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Entries as Active Directory gives them. */
+class PersonEntryTest {
+  private static final LdapSyncFile FILE =
+      new LdapSyncFile(
+          "job",
+          URI.create("ldaps://dc"),
+          Optional.empty(),
+          "",
+          Path.of(""),
+          true,
+          "",
+          "",
+          "sAMAccountName",
+          "objectGUID",
+          Map.of(),
+          Optional.of("https://sso"),
+          "objectGUID");
+
+  private final Entry entry = new Entry("cn=alice");
+  private final PersonEntry person = new PersonEntry(entry, FILE);
+
+  @ParameterizedTest
+  @CsvSource({
+    "512,0,true",
+    "514,0,false",
+    "66048,9223372036854775807,true",
+    "512,116444736010000000,true",
+    "512,116444735990000000,false"
+  })
+  void theDisabledAndTheExpiredHaveLeft(String flags, String expires, boolean enabled)
+      throws LDAPException {
+    entry.addAttribute("userAccountControl", flags);
+    entry.addAttribute("accountExpires", expires);
+    assertThat(person.isEnabled(Instant.EPOCH)).isEqualTo(enabled);
+  }
+
+  @Test
+  void aGuidReadsAsWindowsPrintsIt() throws LDAPException {
+    entry.addAttribute("objectGUID", HexFormat.of().parseHex("f3f2f1f0f5f4f7f6f8f9fafbfcfdfeff"));
+    assertThat(person.in(List.of()).subject()).isEqualTo("f0f1f2f3-f4f5-f6f7-f8f9-fafbfcfdfeff");
+  }
+
+  @Test
+  void aHiddenIdOrStateIsAnErrorAndNoLeaver() {
+    assertThatThrownBy(() -> person.isEnabled(Instant.EPOCH))
+        .hasMessageContaining("userAccountControl");
+    assertThatThrownBy(() -> person.in(List.of())).hasMessageContaining("objectGUID");
+  }
+}
