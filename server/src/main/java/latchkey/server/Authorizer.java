@@ -189,7 +189,8 @@ public final class Authorizer {
       return counted.countInTurn(asker, id, startMs);
     }
     return naming
-        .whileUnchanged(asker, () -> readsOf(asker).read(line))
+        .whileUnchanged(
+            asker, () -> command == null ? readForAnExec(asker) : readsOf(asker).read(line))
         .thenApply(
             summary ->
                 summary.refusal().isEmpty() && !naming.hasARecord(asker)
@@ -206,10 +207,18 @@ public final class Authorizer {
     return core.foresight.estate().rights(line.user(), line.device());
   }
 
+  private CompletableFuture<LineSummary> readForAnExec(Asker asker) {
+    return asker.line().mayBeKeptAnywhere() && Feature.LOGIN_NAMES.isOnAt(core.mirror.level())
+        ? new LoginSearch(core, asker, this::readsOf).run()
+        : readsOf(asker).read(asker.line());
+  }
+
   private LineReads readsOf(Asker asker) {
-    return reads.computeIfAbsent(
-        core.around.layout().holderOf(asker.device(), asker.line()),
-        it -> new LineReads(core, core.shard(it), cache));
+    return readsOf(core.around.layout().holderOf(asker.device(), asker.line()));
+  }
+
+  private LineReads readsOf(Layout.Shard shard) {
+    return reads.computeIfAbsent(shard, it -> new LineReads(core, core.shard(it), cache));
   }
 
   static Authorization byLine(

@@ -123,6 +123,7 @@ class StandInsTest {
     world.cutOff(WEST);
     world.runFor(ofSeconds(5));
     Shell shell = world.region(CENTRAL).open(east.connectByStandIn(east.signIn(BACKUP), JUNOS));
+    assertThat(shell.execAt(east.server()).await()).isEqualTo(PERMITTED);
     world.heal();
     world.runFor(ofSeconds(15));
     assertThat(shell.name()).isEqualTo(BACKUP);

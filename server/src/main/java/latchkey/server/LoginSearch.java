@@ -1,0 +1,95 @@
+package latchkey.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import latchkey.model.Layout;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.Standing;
+import latchkey.store.LineSummary;
+
+/**
+ * Finds the login for an exec whose name does not say which region keeps it, as on Junos. The
+ * device's home is asked first, and the other regions only if it has none or is slow. Use it once.
+ */
+final class LoginSearch {
+  private static final long HOME_FIRST_MS = 100;
+
+  private final Core core;
+  private final Asker asker;
+  private final Function<Layout.Shard, LineReads> reads;
+  private final CompletableFuture<LineSummary> found = new CompletableFuture<>();
+
+  LoginSearch(Core core, Asker asker, Function<Layout.Shard, LineReads> reads) {
+    this.core = core;
+    this.asker = asker;
+    this.reads = reads;
+  }
+
+  /** Any region's yes, or else whatever came from the home. */
+  CompletableFuture<LineSummary> run() {
+    long untilMs = core.loop.monotonicMs() + Core.HOLD_MS;
+    Layout.Shard home = core.around.layout().homeOf(asker.device());
+    CompletableFuture<LineSummary> atHome = ask(home);
+    core.failingAfter(HOME_FIRST_MS, Refusal.NO_STORE, atHome)
+        .handle(
+            (summary, failure) ->
+                failure == null ? summary.refusal() : Optional.of(Refused.reasonOf(failure)))
+        .thenCompose(
+            refusal ->
+                refusal.filter(LoginSearch::leavesHope).isEmpty()
+                    ? completedFuture(null)
+                    : askAllBut(home, untilMs))
+        .handle((_, _) -> atHome)
+        .thenCompose(it -> it)
+        .whenComplete(
+            (summary, failure) -> {
+              if (failure == null) {
+                found.complete(summary);
+              } else {
+                found.completeExceptionally(failure);
+              }
+            });
+    return found;
+  }
+
+  /** A region that is cut off asks only its own shard. */
+  private CompletableFuture<Void> askAllBut(Layout.Shard home, long untilMs) {
+    Layout layout = core.around.layout();
+    int own = layout.indexOf(core.around.self().region());
+    var asked =
+        IntStream.range(0, Layout.REGIONS)
+            .mapToObj(region -> layout.homeIn(region, asker.device().name()))
+            .distinct()
+            .filter(
+                it ->
+                    !it.equals(home)
+                        && (it.region() == own || core.lease.standing() != Standing.CUT))
+            .map(this::ask)
+            .toArray(CompletableFuture<?>[]::new);
+    return core.failingAfter(
+        untilMs - core.loop.monotonicMs(), Refusal.NO_STORE, CompletableFuture.allOf(asked));
+  }
+
+  private CompletableFuture<LineSummary> ask(Layout.Shard shard) {
+    return reads
+        .apply(shard)
+        .read(asker.line())
+        .thenApply(
+            summary -> {
+              if (summary.refusal().isEmpty()) {
+                found.complete(summary);
+              }
+              return summary;
+            });
+  }
+
+  /** A local lock is final. */
+  private static boolean leavesHope(Refusal refusal) {
+    return refusal != Refusal.LOCKED && refusal != Refusal.DEVICE_LOCKED;
+  }
+}
