@@ -213,6 +213,28 @@ paths:
           description: The region has those shards, unless waiting_for says what is in the way.
           content: {application/json: {schema: {$ref: "#/components/schemas/GrowthReply"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/drains:
+    get:
+      operationId: drainOf
+      summary: Where a region's devices have their home, and how far they have moved. For any sign-in.
+      parameters:
+        - {name: region, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: As far as this server knows.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DrainReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: drain
+      summary: Give a region's devices another home, or take them back. It may be repeated. For admins.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/DrainRequest"}}}
+      responses:
+        "200":
+          description: The order is saved, unless waiting_for says what is in the way.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DrainReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/locks:
     get:
       operationId: locks
@@ -637,6 +659,25 @@ components:
       properties:
         host: {type: string}
         port: {type: integer}
+    DrainRequest:
+      type: object
+      required: [region, to]
+      properties:
+        region: {type: string}
+        to: {type: string, description: "The region itself, to take its devices back."}
+        lost: {type: boolean, description: "Wait for nothing from the region, and end the logins that it has."}
+    DrainReply:
+      type: object
+      description: Every device has moved once steps_done equals steps.
+      required: [region, to, lost, steps_done, steps, version, waiting_for]
+      properties:
+        region: {type: string}
+        to: {type: string}
+        lost: {type: boolean}
+        steps_done: {type: integer}
+        steps: {type: integer}
+        version: {type: integer, format: int64, description: "The index of the newest order, for any region, that the server knows of."}
+        waiting_for: {type: array, items: {type: string}, description: Why the order has not been saved yet.}
     GrowthReply:
       type: object
       description: Every device has moved once steps_done equals steps.
@@ -1044,6 +1085,10 @@ components:
           type: array
           description: Shells that may be open, whose logins are no longer known.
           items: {$ref: "#/components/schemas/Unnamed"}
+        lost:
+          type: array
+          description: Regions that were called lost before they had handed their logins over. Those logins may be missing.
+          items: {type: string}
     Unnamed:
       type: object
       required: [line, region, state]
@@ -1171,6 +1216,7 @@ components:
         processes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         local_locks: {type: integer, description: "How many stand in the region, if any."}
         growth: {$ref: "#/components/schemas/GrowthReply", description: Present while devices are moving to added shards.}
+        drain: {$ref: "#/components/schemas/DrainReply", description: Present unless the region is home to all of its devices.}
     Node:
       type: object
       required: [id, role, state]

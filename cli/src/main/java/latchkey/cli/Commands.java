@@ -90,6 +90,8 @@ final class Commands {
     all.put("backup", () -> new BackupCommand());
     all.put("restore", () -> new RestoreCommand());
     all.put("grow", () -> new GrowCommand());
+    all.put("drain", () -> new DrainCommand.Drain());
+    all.put("undrain", () -> new DrainCommand.Undrain());
     all.put("logins", () -> new LoginsCommand());
     all.put("audit", () -> new AuditCommand());
     all.put("policy", () -> new PolicyCommand());

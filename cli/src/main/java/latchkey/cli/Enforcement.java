@@ -106,6 +106,7 @@ record Enforcement(
             "These devices never ask about a command, or on Linux need not. End the shells there:");
         lines.addAll(LoginTable.of(unstoppable.logins(), unstoppable.unnamed()));
       }
+      unstoppable.lost().forEach(region -> lines.add(LoginsCommand.noteOfLoss(region)));
       if (!unstoppable.unanswered().isEmpty()) {
         lines.add("Logins in " + String.join(" and ", unstoppable.unanswered()) + " are unknown.");
       }
@@ -178,7 +179,8 @@ record Enforcement(
                       row ->
                           concerning(row.line(), byOwner)
                               .anyMatch(it -> mayHit(subjectOf(it), row.line())))
-                  .toList()));
+                  .toList(),
+              all.lost()));
     } catch (ProblemException e) {
       if (e.problem().code().equals("not_admin")) {
         return Optional.empty();

@@ -21,6 +21,7 @@ record LoginPages(Client client, String credential, LoginsQuery query) {
     var bars = new ArrayList<LineSpec>();
     var unnamed = new ArrayList<LoginsReply.Unnamed>();
     var unanswered = new TreeSet<String>();
+    List<String> lost;
     String next = after;
     do {
       int room = Math.min(limit - logins.size() - unnamed.size(), LoginsQuery.MAX_LIMIT);
@@ -30,7 +31,8 @@ record LoginPages(Client client, String credential, LoginsQuery query) {
       unnamed.addAll(page.unnamed());
       unanswered.addAll(page.unanswered());
       next = page.next();
+      lost = page.lost();
     } while (next != null && logins.size() + unnamed.size() < limit);
-    return new LoginsReply(logins, bars, List.copyOf(unanswered), next, unnamed);
+    return new LoginsReply(logins, bars, List.copyOf(unanswered), next, unnamed, lost);
   }
 }

@@ -73,6 +73,10 @@ final class LoginsCommand implements Callable<Integer> {
     }
   }
 
+  static String noteOfLoss(String region) {
+    return region + " is lost, so shells that were opened through it may be missing.";
+  }
+
   private static String describe(LoginsReply reply, List<Retired> retired) {
     var lines = new ArrayList<String>();
     if (reply.logins().isEmpty() && reply.unnamed().isEmpty()) {
@@ -93,6 +97,7 @@ final class LoginsCommand implements Callable<Integer> {
     for (String region : reply.unanswered()) {
       lines.add(region + " did not answer. Ask one of its own servers for its logins.");
     }
+    reply.lost().forEach(region -> lines.add(noteOfLoss(region)));
     if (reply.next() != null) {
       lines.add("There may be more. Add --after " + reply.next());
     }

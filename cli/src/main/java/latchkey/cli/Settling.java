@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import latchkey.api.ClusterReply;
+import latchkey.api.DrainReply;
 import latchkey.client.Client;
 import latchkey.client.NoAnswerException;
 import latchkey.client.ProblemException;
@@ -73,6 +74,12 @@ final class Settling {
       obstacles.add("no revocation can be saved");
     }
     for (ClusterReply.Region region : cluster.regions()) {
+      DrainReply drain = region.drain();
+      if (drain != null && drain.lost()) {
+        continue;
+      } else if (drain != null && !drain.hasFinished()) {
+        obstacles.add(region.name() + " is " + drain.describe());
+      }
       if (!READY.contains(region.state())) {
         obstacles.add(region.name() + " is " + region.state());
       }

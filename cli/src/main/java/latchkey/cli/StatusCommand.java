@@ -88,6 +88,9 @@ final class StatusCommand implements Callable<Integer> {
       if (region.localLocks() != null) {
         text.append(", local locks: ").append(region.localLocks());
       }
+      if (region.drain() != null) {
+        text.append(", ").append(region.drain().describe());
+      }
       if (region.growth() != null) {
         text.append(", ").append(Grower.describe(region.growth()));
       }

@@ -18,9 +18,9 @@ class StatusCommandTest {
   void aRegionIsConfirmedOrNeverWasOrDidNotSay() {
     var regions =
         List.of(
-            new Region("west", "cut", 7L, 90_000L, 14_310_000L, List.of(), 2, null),
-            new Region("central", "stale", 0L, null, 0L, List.of(), null, null),
-            new Region("east", "unreachable", null, null, null, List.of(), null, null));
+            new Region("west", "cut", 7L, 90_000L, 14_310_000L, List.of(), 2, null, null),
+            new Region("central", "stale", 0L, null, 0L, List.of(), null, null, null),
+            new Region("east", "unreachable", null, null, null, List.of(), null, null, null));
 
     assertThat(
             StatusCommand.describe(
@@ -103,7 +103,8 @@ class StatusCommandTest {
   }
 
   private static ClusterReply cluster(boolean canSave, Node... nodes) {
-    var west = new Region("west", "current", 7L, 100L, 14_310_000L, List.of(nodes), null, null);
+    var west =
+        new Region("west", "current", 7L, 100L, 14_310_000L, List.of(nodes), null, null, null);
     return new ClusterReply("s", List.of(west), null, null, canSave);
   }
 

@@ -32,6 +32,8 @@ public record AuditQuery(
           "enrol",
           "floor_override",
           "grow",
+          "drain",
+          "undrain",
           "invite",
           "list_logins",
           "local_lock",

@@ -30,6 +30,7 @@ public record ClusterReply(
    * @param confirmationAgeMs also absent if the region was never confirmed
    * @param localLocks how many stand there, if any
    * @param growth present while devices are moving to added shards
+   * @param drain present unless the region is home to all of its devices
    */
   public record Region(
       String name,
@@ -39,7 +40,8 @@ public record ClusterReply(
       @Nullable Long ceilingLeftMs,
       List<Node> processes,
       @Nullable Integer localLocks,
-      @Nullable GrowthReply growth) {}
+      @Nullable GrowthReply growth,
+      @Nullable DrainReply drain) {}
 
   /**
    * One process.

@@ -13,17 +13,21 @@ import org.jspecify.annotations.Nullable;
  * @param unanswered regions whose logins are missing, in whole or in part
  * @param next present if there may be more, even on an empty page
  * @param unnamed shells that may be open, whose logins are no longer known
+ * @param lost regions that were called lost before they had handed their logins over, which may
+ *     therefore be missing
  */
 public record LoginsReply(
     List<Login> logins,
     List<LineSpec> bars,
     List<String> unanswered,
     @Nullable String next,
-    List<Unnamed> unnamed) {
+    List<Unnamed> unnamed,
+    List<String> lost) {
 
-  /** A server of the first release sends no unnamed. */
+  /** A server of the first release sends no unnamed, and one before 0.5.0 no lost. */
   public LoginsReply {
     unnamed = requireNonNullElse(unnamed, List.of());
+    lost = requireNonNullElse(lost, List.of());
   }
 
   /** The logins, and then the unnamed. */

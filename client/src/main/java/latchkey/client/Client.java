@@ -32,6 +32,8 @@ import latchkey.api.ChangesRequest;
 import latchkey.api.CloseNamesRequest;
 import latchkey.api.CloseRequest;
 import latchkey.api.ClusterReply;
+import latchkey.api.DrainReply;
+import latchkey.api.DrainRequest;
 import latchkey.api.EnrolmentRequest;
 import latchkey.api.ExplainReply;
 import latchkey.api.ExplainRequest;
@@ -331,6 +333,18 @@ public final class Client {
     return call(
         new Request("/v1/growths", credential, Json.write(request), BULK_TIMEOUT),
         GrowthReply.class);
+  }
+
+  /** Gives a region's devices another home, or takes them back. It may be repeated. */
+  public CompletableFuture<DrainReply> drain(String credential, DrainRequest request) {
+    return call(
+        new Request("/v1/drains", credential, Json.write(request), BULK_TIMEOUT), DrainReply.class);
+  }
+
+  /** Where a region's devices have their home, and how far they have moved. */
+  public CompletableFuture<DrainReply> drainOf(String credential, String region) {
+    return call(
+        get("/v1/drains?region=" + URLEncoder.encode(region, UTF_8), credential), DrainReply.class);
   }
 
   private Request get(String path, @Nullable String credential) {

@@ -15,10 +15,12 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import latchkey.api.ChangesRequest;
 import latchkey.api.ClusterReply;
+import latchkey.api.DrainRequest;
 import latchkey.api.Outcome;
 import latchkey.api.SignInReply;
 import latchkey.api.SignInRequest;
 import latchkey.client.Client;
+import latchkey.client.Drainer;
 import latchkey.client.HttpsTransport;
 import latchkey.config.ClusterFolder;
 import latchkey.config.Grower;
@@ -101,6 +103,20 @@ final class Admin implements AutoCloseable {
         Patience.awaitValue(
             GROWTH_LIMIT, () -> signIn(client), () -> "the admin key does not sign in");
     new Grower(topology, folder, client, credential, listener).run(GROWTH_LIMIT);
+  }
+
+  /** Returns once every device has moved. */
+  void drain(DrainRequest request) throws InterruptedException {
+    Client client =
+        client(
+            cluster.regions().stream()
+                .filter(it -> !it.name().equals(request.region()))
+                .flatMap(it -> it.servers().stream())
+                .toList());
+    String credential =
+        Patience.awaitValue(
+            GROWTH_LIMIT, () -> signIn(client), () -> "the admin key does not sign in");
+    new Drainer(client, credential, request, _ -> {}).run(GROWTH_LIMIT);
   }
 
   /** The one of these members that says it leads, as seen from the first region that finds one. */

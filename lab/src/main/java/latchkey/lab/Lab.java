@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import latchkey.api.DrainRequest;
 import latchkey.config.Grower;
 import latchkey.config.JsonFiles;
 import latchkey.config.LabFile;
@@ -355,6 +356,13 @@ public final class Lab implements AutoCloseable {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+    }
+  }
+
+  /** Drains or undrains a region, and returns once every device has moved. */
+  public void drain(DrainRequest request) throws InterruptedException {
+    try (var admin = new Admin(file())) {
+      admin.drain(request);
     }
   }
 }

@@ -179,6 +179,10 @@ public final class Broker {
     return new Growing(core, changes);
   }
 
+  public Draining draining() {
+    return new Draining(core, changes);
+  }
+
   public Audit audit() {
     return core.audit;
   }

@@ -16,7 +16,6 @@ import latchkey.model.Refused;
 import latchkey.model.Retirements;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
-import latchkey.store.LoginQuery;
 import latchkey.wire.Feature;
 
 /** Brings retired plain names back, on an admin's word. Any thread may call it. */
@@ -30,9 +29,6 @@ public final class Closes {
    *     logins under a name that is retired here
    */
   public record Listing(View view, List<String> unanswered) {}
-
-  /** No device has this name, so the answer shows only that the shard has reached an index. */
-  private static final LoginQuery NOTHING = new LoginQuery("-", "-", false);
 
   private final Core core;
   private final Changes changes;
@@ -142,14 +138,23 @@ public final class Closes {
     }
   }
 
+  private boolean mayTakeLogins(int region) {
+    View view = core.view();
+    return !view.drains().hasLeft(region)
+        || view.names().isSplit(core.around.layout().nameOf(region));
+  }
+
   private CompletableFuture<List<String>> regionsWithout(long index) {
     return Upgrades.joined(
             core.around.layout().shards().stream()
+                .filter(shard -> mayTakeLogins(shard.region()))
                 .map(
                     shard -> {
                       String region = core.around.layout().regions().get(shard.region()).name();
-                      return core.shard(shard)
-                          .logins(index, NOTHING, 0, 1)
+                      return Absentees.brieflyIf(
+                              core.around.layout().isLost(region),
+                              core,
+                              core.shard(shard).reach(index))
                           .handle(
                               (_, failure) ->
                                   failure == null ? List.<String>of() : List.of(region));

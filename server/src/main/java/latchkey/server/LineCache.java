@@ -215,11 +215,13 @@ final class LineCache {
   private void sweep(Iterator<Map.Entry<Line, Entry>> rest) {
     long nowMs = core.loop.monotonicMs();
     Estate estate = core.view().estate();
+    boolean drained = !core.view().drains().all().isEmpty();
     for (int i = 0; i < SWEPT_AT_A_TIME && rest.hasNext(); i++) {
       Map.Entry<Line, Entry> next = rest.next();
       Entry entry = next.getValue();
       entry.releaseAllBut(estate);
       if (!holds(next.getKey(), entry, nowMs)
+          || (entry.expiresAtMs != Long.MAX_VALUE && drained && !mayKeep(next.getKey()))
           || (entry.seemsStopped && nowMs - entry.usedAtMs > AFTER_THE_LAST_STOP_MS)) {
         rest.remove();
       }

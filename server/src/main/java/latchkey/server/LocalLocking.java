@@ -324,10 +324,10 @@ public final class LocalLocking {
     reports.forEach(
         (region, report) -> {
           LocalLocks known = region.equals(core.around.self().region()) ? here() : LocalLocks.NONE;
-          if (report.isCompletedExceptionally()) {
-            unanswered.add(region);
-          } else {
+          if (!report.isCompletedExceptionally()) {
             known = known.with(report.resultNow().locks(), core.view().marks());
+          } else if (!core.around.layout().isLost(region)) {
+            unanswered.add(region);
           }
           byRegion.put(region, known.all());
         });

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import latchkey.consensus.Done;
 import latchkey.model.Digest;
@@ -17,6 +18,7 @@ import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Token;
+import latchkey.store.Deposit;
 import latchkey.store.Redemption;
 import latchkey.store.StoreClient;
 import latchkey.store.StoreCommand;
@@ -96,7 +98,7 @@ public final class Logins {
 
   private CompletableFuture<Redemption> redeem(
       Asker asker, Token token, byte[] protocolId, Offer attributes, String attempt, long startMs) {
-    StoreClient shard = core.shard(token.shard());
+
     Digest hash = token.hash();
     // A receipt from the first feature level knows its request only by the name of that time.
     String name =
@@ -109,14 +111,19 @@ public final class Logins {
             asker,
             startMs + Core.DEVICE_PATIENCE_MS - core.loop.monotonicMs(),
             named ->
-                redeem(
-                    shard,
-                    hash,
-                    request,
+                whereverItIs(
+                    token,
                     named.line(),
-                    () -> senderOf(named, protocolId, attributes),
                     record,
-                    startMs))
+                    (shard, deposit) ->
+                        redeem(
+                            shard,
+                            hash,
+                            request,
+                            named.line(),
+                            () -> senderOf(named, protocolId, attributes),
+                            deposit,
+                            startMs)))
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
@@ -124,6 +131,25 @@ public final class Logins {
                     StoreCommand.Redeem.depositId(hash), record, Refused.reasonOf(failure));
               }
             });
+  }
+
+  /**
+   * A drained region may be off, so the shard that has its tokens is asked first. One that has
+   * never had this token changes nothing.
+   */
+  private CompletableFuture<Redemption> whereverItIs(
+      Token token,
+      Line line,
+      Bytes record,
+      BiFunction<StoreClient, Bytes, CompletableFuture<Redemption>> ask) {
+    Layout layout = core.around.layout();
+    StoreClient named = core.shard(token.shard());
+    if (!layout.drains().hasLeft(token.shard().region())) {
+      return ask.apply(named, record);
+    }
+    return ask.apply(
+            core.shard(layout.homeIn(token.shard().region(), line.device())), Deposit.NO_RECORD)
+        .thenCompose(it -> it.tokenId().isEmpty() ? ask.apply(named, record) : completedFuture(it));
   }
 
   /** Read the lease first: the view at a request's arrival may be of any age. */

@@ -38,11 +38,16 @@ final class Opening {
 
   /** Past the ceiling no other server would do better, and a closed port refuses nothing. */
   void renewed() {
-    if (core.lease.standing() != Standing.UNSURE) {
+    if (isDrained() ? core.lease.standing().serves() : core.lease.standing() != Standing.UNSURE) {
       wasLeased = true;
       informed.complete(null);
       open.complete(null);
     }
+  }
+
+  /** Its devices then have a home, and servers, in another region. */
+  private boolean isDrained() {
+    return core.view().drains().hasLeft(core.around.layout().indexOf(core.around.self().region()));
   }
 
   /** One that has given up waiting does not wait again. */
@@ -79,7 +84,7 @@ final class Opening {
     if (core.mirror.index() > 0) {
       informed.complete(null);
     }
-    if (silentMs >= DOWN_MS || core.loop.monotonicMs() - movedAtMs >= SLOW_MS) {
+    if ((silentMs >= DOWN_MS || core.loop.monotonicMs() - movedAtMs >= SLOW_MS) && !isDrained()) {
       open.complete(null);
     }
     if (open.isDone() && informed.isDone()) {

@@ -7,16 +7,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import latchkey.consensus.Done;
 import latchkey.feed.View;
 import latchkey.model.Device;
+import latchkey.model.Drain;
 import latchkey.model.Estate;
 import latchkey.model.Layout;
 import latchkey.model.Line;
@@ -153,8 +156,9 @@ public final class Roster {
                 closing.line().standIn() < 0
                     ? layout.indexOf(now.region())
                     : closing.line().standIn());
-    return layout.homeOf(
-        new Place(now.name(), now.prefix(), now.platform(), layout.regions().get(region).name()));
+    return closing.seen().stream().anyMatch(it -> it.region().isPresent())
+        ? layout.shardIn(region, now.name())
+        : layout.homeIn(region, now.name());
   }
 
   /** One shard's page, for this server's own use. */
@@ -234,9 +238,13 @@ public final class Roster {
           after, place -> place < shards.size() && core.around.layout().has(shards.get(place)));
     }
     Device device = onlyDeviceOf(query);
+    Drain moving = core.view().drains().moving();
     var start = new TreeMap<Integer, Long>();
     for (int place = 0; place < shards.size(); place++) {
-      if (device == null ? founded.has(shards.get(place)) : mayHave(shards.get(place), device)) {
+      if (device == null
+          ? founded.has(shards.get(place))
+              && (moving == null || moving.to() != shards.get(place).region())
+          : mayHave(shards.get(place), device)) {
         start.put(place, 0L);
       }
     }
@@ -261,7 +269,8 @@ public final class Roster {
    */
   private @Nullable Device onlyDeviceOf(LoginQuery query) {
     Estate estate = core.view().estate();
-    return !handsLinesOver() && estate.lineages().of(query.device()) != null
+    return core.view().drains().all().stream().anyMatch(it -> it.isMoving() || it.isLost())
+            || (!handsLinesOver() && estate.lineages().of(query.device()) != null)
         ? null
         : estate.devices().get(query.device());
   }
@@ -280,20 +289,24 @@ public final class Roster {
     for (Integer place : places) {
       Layout.Shard shard = shards.get(place);
       String region = core.around.layout().regions().get(shard.region()).name();
+      boolean absent = core.view().drains().hasLeft(shard.region());
       asked.add(
-          list(
-                  shard,
-                  query,
-                  markIndex,
-                  requireNonNull(cursor.after().remove(place)),
-                  limit / places.size())
+          Absentees.brieflyIf(
+                  absent,
+                  core,
+                  list(
+                      shard,
+                      query,
+                      markIndex,
+                      requireNonNull(cursor.after().remove(place)),
+                      limit / places.size()))
               .handleAsync(
                   (page, failure) ->
                       failure == null
                           ? parts.put(
                               place,
                               new Part(region, withoutLeftBoxes(page, query, cursor.beganAt())))
-                          : unanswered.add(region),
+                          : !absent && unanswered.add(region),
                   core.loop));
     }
     return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
@@ -311,6 +324,7 @@ public final class Roster {
                       place ->
                           after(shards.get(place), query, cursor)
                               .ifPresent(next -> cursor.after().put(shards.indexOf(next), 0L)));
+              followDrains(places, cursor, unanswered);
               if (cursor.after().isEmpty()) {
                 unanswered.addAll(regionsThatGained(query, cursor.beganAt()));
               }
@@ -332,6 +346,25 @@ public final class Roster {
     }
     Estate estate = core.view().estate();
     return page.keeping(line -> !estate.hasLeftItsNetwork(line));
+  }
+
+  /**
+   * The region that devices are moving to is read after the one that they leave, so a line may show
+   * twice, but none is missed. A listing that began before the order cannot keep to that.
+   */
+  private void followDrains(List<Integer> asked, LoginCursor cursor, Set<String> unanswered) {
+    for (Drain drain : core.view().drains().all()) {
+      Predicate<Integer> sends = place -> shards.get(place).region() == drain.from();
+      if (drain.id() > cursor.beganAt()) {
+        unanswered.add(drain.plan().name());
+      } else if ((drain.isMoving() || drain.movedAt() > cursor.beganAt())
+          && asked.stream().anyMatch(sends)
+          && cursor.after().keySet().stream().noneMatch(sends)) {
+        founded.shards().stream()
+            .filter(it -> it.region() == drain.to())
+            .forEach(it -> cursor.after().put(shards.indexOf(it), 0L));
+      }
+    }
   }
 
   private boolean wasEditedSince(long index) {

@@ -30,15 +30,17 @@ public record Survey(
     var asked = new ArrayList<CompletableFuture<?>>();
     Layout layout = core.around.layout();
     for (Layout.Region region : layout.regions()) {
+      boolean lost = layout.isLost(region.name());
       for (String id : layout.membersIn(region.name())) {
         asked.add(
-            core.directory
-                .describe(id)
+            Absentees.brieflyIf(lost, core, core.directory.describe(id))
                 .thenAccept(status -> members.put(id, status))
                 .thenRun(() -> levels.put(id, core.around.link().levelOf(id))));
       }
       StoreClient witness = core.shard(layout.witnessOf(region.name()));
-      asked.add(witness.report().thenAccept(report -> regions.put(region.name(), report)));
+      asked.add(
+          Absentees.brieflyIf(lost, core, witness.report())
+              .thenAccept(report -> regions.put(region.name(), report)));
     }
     return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
         .exceptionally(_ -> null)

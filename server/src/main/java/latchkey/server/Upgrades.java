@@ -119,6 +119,7 @@ public final class Upgrades {
     CompletableFuture<List<ListedServer>> listed = core.directory.servers(0, 0);
     return joined(
             core.around.layout().regions().stream()
+                .filter(region -> !core.around.layout().isLost(region.name()))
                 .map(region -> obstaclesIn(region.name(), listed)))
         .thenAccept(
             obstacles -> {

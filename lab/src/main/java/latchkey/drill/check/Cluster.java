@@ -20,6 +20,7 @@ final class Cluster {
   final PowerLosses powerLosses;
   final HangUps hangUps;
   final Restores restores;
+  final Drains drains;
   private final List<Region> regions;
   private final long[] directoryFaultsUs;
 
@@ -30,6 +31,7 @@ final class Cluster {
     powerLosses = new PowerLosses(faults);
     hangUps = new HangUps(faults, servers);
     restores = new Restores(faults);
+    drains = new Drains(this, spans.stream().filter(it -> it.action().isADrain()).toList());
     regions =
         IntStream.range(0, run.regions().size())
             .mapToObj(region -> new Region(region, faults))
@@ -60,7 +62,7 @@ final class Cluster {
     Call call = session.mints().get(at);
     var when = Span.of(call);
     int asked = regionOf(call);
-    int home = run.devices().get(session.device()).region();
+    int home = drains.keeperOf(run.devices().get(session.device()).region(), asked, when);
     boolean mustStandIn =
         at >= session.mints().size() - session.standInAsks()
             && region(home).surelyGone.contain(when)
@@ -72,7 +74,14 @@ final class Cluster {
 
   /** A request about a session's device. */
   Request request(Session session, Operation operation, Need need, Timed timed, Span when) {
-    return new Request(operation, need, timed, regionOf(timed), homeOf(session), when, session);
+    return new Request(
+        operation,
+        need,
+        timed,
+        regionOf(timed),
+        drains.keeperOf(homeOf(session), regionOf(timed), when),
+        when,
+        session);
   }
 
   /** A request that concerns no device. */
@@ -109,6 +118,11 @@ final class Cluster {
     }
     if (mayBeStale(request)) {
       return Cause.CEILING;
+    }
+    if (request.need() != Need.NEW_TOKEN
+        && request.owner() instanceof Session session
+        && drains.mayPart(session, request)) {
+      return Cause.NO_LOGIN;
     }
     if (request.need() != Need.LINE) {
       return null;

@@ -49,6 +49,8 @@ record Damage(Run run, List<FaultSpan> faults) {
           MARK_FLOOD,
           PIN,
           GROW,
+          DRAIN,
+          DRAIN_LOST,
           OVERLOAD,
           LOCK_HERE ->
           false;

@@ -32,9 +32,15 @@ public final class FaultLog {
         new FaultSpan(
             action,
             WorkloadFile.region(json.get("region")),
-            action == Action.CUT_LINK ? WorkloadFile.region(json.get("peer")) : -1,
+            action == Action.CUT_LINK
+                ? WorkloadFile.region(json.get("peer"))
+                : action.isADrain() ? WorkloadFile.region(json.get("to")) : -1,
             (cut || isolate) && json.find("one_way").map(Json::flag).orElse(false),
-            cut || action == Action.PIN || action == Action.GROW || action == Action.OVERLOAD
+            cut
+                    || action == Action.PIN
+                    || action == Action.GROW
+                    || action.isADrain()
+                    || action == Action.OVERLOAD
                 ? List.of()
                 : json.get("processes").list(Json::text),
             beginUs,

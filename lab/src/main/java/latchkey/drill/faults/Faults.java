@@ -131,6 +131,7 @@ public final class Faults {
       case RESTART_STORM -> hit(fault, targets.takeAll(targets.candidates(fault)), random);
       case PIN -> pin(fault);
       case GROW -> grow(fault);
+      case DRAIN, DRAIN_LOST -> new Maintenance(lab, clock, fault, spans::add).run();
       case MARK_FLOOD, LOCK_HERE -> {}
       case POWER_LOSS -> hit(fault, targets.takeAll(targets.inRegion(fault.region())), random);
       case OVERLOAD -> throw new IllegalArgumentException("a lab cannot cause " + fault.action());

@@ -6,7 +6,7 @@ import latchkey.wire.Since;
 /**
  * One fault of a workload. Keys that its action does not take hold their defaults.
  *
- * @param peer the other end of a cut link, or -1
+ * @param peer the other end of a cut link, the region that a drain goes to, or -1
  * @param lengthS how long until it is undone, which may be infinite
  * @param count the marks of a flood, the CPUs of pinned servers, or the shards that a region grows
  *     to
@@ -56,7 +56,17 @@ public record Fault(
     GROW,
     /** A job of the drill's own is locked in the region alone. That excuses nothing. */
     @Since(3)
-    LOCK_HERE
+    LOCK_HERE,
+    /** A region's devices move to the peer, and back. That excuses nothing. */
+    @Since(5)
+    DRAIN,
+    /** A region is called lost, which ends its logins, and is undrained later. */
+    @Since(5)
+    DRAIN_LOST;
+
+    public boolean isADrain() {
+      return this == DRAIN || this == DRAIN_LOST;
+    }
   }
 
   /** Whom an isolated process loses. */

@@ -136,8 +136,8 @@ public final class WorkloadFile {
         role == Role.DIRECTORY && which != Which.ANY
             ? json.find("region").map(WorkloadFile::region).orElse(0)
             : region(json.get("region"));
-    int peer = link ? region(json.get("peer")) : -1;
-    json.require(peer != region, "cuts a region from itself");
+    int peer = link ? region(json.get("peer")) : action.isADrain() ? region(json.get("to")) : -1;
+    json.require(peer != region, link ? "cuts a region from itself" : "drains a region to itself");
     double delete = storm ? share(json, "delete_share") : 0;
     double replay = storm ? share(json, "replay_share") : 0;
     json.require(delete + replay <= 1 + 1e-9, "has shares that add up to more than 1");
@@ -152,7 +152,8 @@ public final class WorkloadFile {
         (cut || isolate) && json.find("one_way").map(Json::flag).orElse(false),
         role,
         which,
-        (process || storm) && json.find("reboot").map(Json::flag).orElse(disk),
+        (process || storm || action == Action.DRAIN)
+            && json.find("reboot").map(Json::flag).orElse(disk),
         delete,
         replay,
         switch (action) {

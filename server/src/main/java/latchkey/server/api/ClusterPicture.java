@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import latchkey.api.ClusterReply;
 import latchkey.api.ClusterReply.Export;
 import latchkey.api.ClusterReply.Node;
+import latchkey.api.DrainReply;
 import latchkey.api.GrowthReply;
 import latchkey.api.LevelReply;
 import latchkey.audit.Health;
@@ -64,9 +65,12 @@ record ClusterPicture(
     }
     GrowthReply progress = GrowthEndpoints.progress(layout, layout.indexOf(name), List.of());
     GrowthReply growth = progress.hasFinished() ? null : progress;
+    DrainReply away = DrainEndpoints.progress(layout, layout.indexOf(name), List.of());
+    DrainReply drain = away.hasFinished() && away.to().equals(name) ? null : away;
     RegionReport report = survey.regions().get(name);
     if (report == null) {
-      return new ClusterReply.Region(name, UNREACHABLE, null, null, null, nodes, null, growth);
+      return new ClusterReply.Region(
+          name, UNREACHABLE, null, null, null, nodes, null, growth, drain);
     }
     report.servers().forEach(server -> nodes.add(server(server, name)));
     long ceilingMs =
@@ -80,7 +84,8 @@ record ClusterPicture(
         ceilingLeftMs,
         nodes,
         report.localLocks() == 0 ? null : report.localLocks(),
-        growth);
+        growth,
+        drain);
   }
 
   private Node member(String id, String role) {

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import latchkey.api.GrowthReply;
 import latchkey.api.GrowthRequest;
 import latchkey.model.Growth;
@@ -43,7 +42,7 @@ record GrowthEndpoints(Broker broker) {
 
   private CompletableFuture<Reply> grow(Call call) {
     GrowthRequest request = Bodies.read(call.body(), GrowthRequest.class);
-    int region = indexOf(request.region());
+    int region = broker.layout().require(request.region());
     List<Growth.Address> addresses = addresses(region, request.shards());
     return broker
         .bearers()
@@ -73,7 +72,7 @@ record GrowthEndpoints(Broker broker) {
       for (int at = 0; at < MEMBERS; at++) {
         GrowthRequest.Member member = shards.get(number).get(at);
         Map<String, GrowthRequest.Address> via = member.via() == null ? Map.of() : member.via();
-        via.keySet().forEach(this::indexOf);
+        via.keySet().forEach(layout::require);
         for (Layout.Region from : layout.regions()) {
           GrowthRequest.Address to = via.getOrDefault(from.name(), member.address());
           if (to == null || to.host() == null) {
@@ -84,18 +83,5 @@ record GrowthEndpoints(Broker broker) {
       }
     }
     return addresses;
-  }
-
-  private int indexOf(String region) {
-    int index = broker.layout().indexOf(region);
-    if (index < 0) {
-      throw Refused.invalid(
-          "The regions are "
-              + broker.layout().regions().stream()
-                  .map(Layout.Region::name)
-                  .collect(Collectors.joining(", "))
-              + ".");
-    }
-    return index;
   }
 }

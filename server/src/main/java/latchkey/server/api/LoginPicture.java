@@ -47,7 +47,11 @@ record LoginPicture(View view) {
         unnamed.stream().filter(it -> it.state().equals("barred")).map(it -> it.line()).toList(),
         List.copyOf(page.unanswered()),
         LineSpecs.orAbsent(page.next()),
-        unnamed);
+        unnamed,
+        view.drains().all().stream()
+            .filter(it -> it.isLost() && it.steps() == 0)
+            .map(it -> it.plan().name())
+            .toList());
   }
 
   private LoginsReply.Unnamed of(UnnamedRow row, String region) {

@@ -104,6 +104,7 @@ final class CallTable {
           get("/v1/status", ANYONE),
           new Row("/v1/sign-ins", "{'key': '$KEY'}", ANYONE),
           get("/v1/cluster", SIGNED_IN),
+          get("/v1/drains?region=west", SIGNED_IN),
           get("/v1/whoami", SIGNED_IN),
           get("/v1/access", SIGNED_IN),
           get("/v1/access?principal=$SELF", SIGNED_IN),
@@ -160,6 +161,7 @@ final class CallTable {
           new Row("/v1/backups", "{}", ADMINS),
           get("/v1/backup-pieces?backup=$BACKUP&piece=0", ADMINS),
           new Row("/v1/upgrades", "{}", ADMINS),
+          new Row("/v1/drains", "{'region': 'west', 'to': 'west'}", ADMINS),
           new Row(
               "/v1/closed-names", "{'request_id': '$ID', 'subjects': ['era'], 'seen': 1}", ADMINS),
           new Row(

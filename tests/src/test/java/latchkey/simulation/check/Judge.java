@@ -10,6 +10,7 @@ import static latchkey.simulation.check.Checker.SAMPLING_MS;
 import static latchkey.simulation.world.Outcome.DEVICE_LOCKED;
 import static latchkey.simulation.world.Outcome.STALE;
 
+import java.util.Set;
 import latchkey.model.Device;
 import latchkey.model.Subject;
 import latchkey.simulation.Invariant;
@@ -50,6 +51,23 @@ record Judge(
     var retirements = new Retirements(history, inventory, revocations, truth.commit().to());
     return new Judge(
         world, truth, inventory, revocations, retirements, new Moves(history), world.tally());
+  }
+
+  Homes homes() {
+    return new Homes(world);
+  }
+
+  /** Whether the home of a device by this name was called lost between these views. */
+  boolean losesItsHome(String device, Span views) {
+    return inventory.named(device, views).anyMatch(it -> homes().split(it.region(), views));
+  }
+
+  /** The same for the region that keeps this token, which may be a stand-in. */
+  boolean losesItsHome(History.Mint mint, Attempt<?> request) {
+    Span views = views(mint.attempt()).through(views(request));
+    return mint.isStoodIn()
+        ? homes().split(mint.holder(), views)
+        : losesItsHome(mint.device().name(), views);
   }
 
   Upgrade upgrade() {
@@ -112,7 +130,7 @@ record Judge(
           attempt.outcome().isDecided() && attempt.endedMs() - attempt.sentMs() <= HOLD_UP_MS,
           () -> attempt + " for " + subject);
     }
-    if (!homeRegion.equals(attempt.server().region().label())) {
+    if (!homes().of(homeRegion, views(attempt)).equals(Set.of(attempt.server().region()))) {
       servedInPeace(attempt, subject);
       if (truth.commitMs() <= Math.max(0, fromMs - Conditions.HEAL_MS)
           && truth.oneCutLink.heldThroughout(fromMs - Conditions.HEAL_MS, toMs)) {

@@ -74,11 +74,15 @@ final class Lines {
         login.firstSentMs() + lifetimeMs - SLACK_MS, revocations.logoutMs(login.mint().signIn()));
   }
 
-  /** Whether an edit may have ended the login, or given the request's box another record. */
+  /**
+   * Whether an edit or a lost home may have ended the login, or given the request's box another
+   * record.
+   */
   boolean mayBeMoved(Login login, Attempt<?> request) {
     String device = login.mint().device().name();
     Span now = judge.views(request);
     return inventory.ends(device, judge.views(login.mint().attempt()).through(now))
+        || judge.losesItsHome(login.mint(), request)
         || inventory.in(now).anyMatch(it -> !it.nameAt(request.source()).equals(device));
   }
 

@@ -37,7 +37,8 @@ final class Names {
   boolean mayShareLines(String device, Span span) {
     return !isAlways(device, span, it -> !sharesLines(it))
         || (!isAlways(device, span, it -> it.lineKind() == LineKind.UNASKED)
-            && judge.inventory().changesRegion(device, span.to()));
+            && (judge.inventory().changesRegion(device, span.to())
+                || judge.losesItsHome(device, new Span(0, span.to()))));
   }
 
   static boolean sharesLines(Platform platform) {

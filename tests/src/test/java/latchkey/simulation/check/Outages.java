@@ -56,7 +56,7 @@ record Outages(Judge judge) {
     return shardsIn(device.region(), device);
   }
 
-  /** A growth passes a sender's doubts on. */
+  /** A growth or a drain passes a sender's doubts on. */
   private Stream<Group> shardsIn(String region, Device device) {
     World world = judge.world();
     int place = world.layout().indexOf(region);
@@ -67,7 +67,12 @@ record Outages(Judge judge) {
                     Region.ALL.get(place), world.layout().homeIn(place, device.name()).number()))
             : world.groups().stream()
                 .filter(group -> !group.equals(world.directory()))
-                .filter(group -> group.getFirst().region().label().equals(region));
+                .filter(
+                    group ->
+                        judge
+                            .homes()
+                            .of(region, new Span(0, Long.MAX_VALUE))
+                            .contains(group.getFirst().region()));
     return homes.map(members -> members.getFirst().group());
   }
 }

@@ -101,6 +101,7 @@ record RedemptionCheck(
           case UNKNOWN_TOKEN ->
               moved
                   || new Outages(judge).mayDoubt(login, byMs)
+                  || judge.losesItsHome(mint, first)
                   || byMs >= mint.attempt().beganMs() + lifetimeMs - SLACK_MS;
           case ALREADY_USED ->
               rivalsOf(login).stream().anyMatch(rival -> rival.firstSentMs() <= byMs);

@@ -74,25 +74,9 @@ final class Growers {
     int step = growth.done();
     switch (chance.random().nextInt(6)) {
       case 0 -> operators.mark(() -> {});
-      case 1 -> cutOff(region);
+      case 1 -> stage.cutOff(region);
       case 2, 3 -> faults.hitTheLeaderOf(world.shard(region, growth.senderOf(step)));
       default -> faults.hitTheLeaderOf(world.shard(region, growth.receiverOf(step)));
     }
-  }
-
-  private void cutOff(Region region) {
-    long forMs = chance.between(500, 20_000);
-    stage.tell("cut off " + region + " for " + forMs + " ms");
-    world.cutOff(region);
-    stage.undo(
-        forMs,
-        () ->
-            region
-                .others()
-                .forEach(
-                    other -> {
-                      world.network().mend(region.number(), other.number());
-                      world.network().mend(other.number(), region.number());
-                    }));
   }
 }

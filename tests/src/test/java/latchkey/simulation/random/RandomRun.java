@@ -53,7 +53,9 @@ public final class RandomRun {
     /** The same kinds, but each has local locks. */
     LOCKING,
     /** The same kinds, but each adds shards. */
-    GROWING
+    GROWING,
+    /** The same kinds, but each drains regions. */
+    DRAINING
   }
 
   private static final long FAULTS_MS = 60_000;
@@ -75,6 +77,7 @@ public final class RandomRun {
   private final Mode mode;
   private final boolean locksLocally;
   private final boolean grows;
+  private final boolean drains;
   private final boolean hasJunos;
   private final boolean restores;
   private final boolean losesShards;
@@ -91,6 +94,7 @@ public final class RandomRun {
     // By its last digit, so that every other seed is the run that it always was.
     grows = mode == Mode.GROWING || (mode == Mode.MIXED && seed % 10 == 4);
     hasJunos = seed % 10 == 3;
+    drains = mode == Mode.DRAINING || seed / 10 % 5 == 4;
     restores = seed % 10 == 7;
     losesShards = seed % 5 == 1 && !locksLocally && !grows;
   }
@@ -223,6 +227,9 @@ public final class RandomRun {
       startFaults(stage, faults.all());
     }
     new Growers(stage, operators, faults).start();
+    if (drains && !stage.staysBehind) {
+      new Drainers(stage, operators, faults).start();
+    }
     chance.runUntil(stage::isOver, Long.MAX_VALUE / 2);
     return boxes;
   }
@@ -288,7 +295,9 @@ public final class RandomRun {
       expectService(region);
     }
     BooleanSupplier grown =
-        () -> world.grownLayout().growths().all().stream().allMatch(Growth::isFinished);
+        () ->
+            world.grownLayout().growths().all().stream().allMatch(Growth::isFinished)
+                && world.grownLayout().drains().moving() == null;
     expect(chance.runUntil(grown, 2 * RECOVERY_MS), () -> "unfinished: " + world.grownLayout());
   }
 

@@ -13,7 +13,7 @@ import latchkey.simulation.Tally;
 /** Runs a range of seeds in parallel. For a single seed, it also tells the story of the run. */
 public final class Seeds {
   private static final String USAGE =
-      "Usage: scripts/simulate.sh [--moving | --locking | --growing] FIRST_SEED [COUNT [THREADS]]";
+      "Usage: scripts/simulate.sh [--moving | --locking | --growing | --draining] FIRST_SEED [COUNT [THREADS]]";
 
   /** After this many failures, the rest of the range would tell nothing new. */
   private static final int ENOUGH_FAILURES = 20;
@@ -52,6 +52,7 @@ public final class Seeds {
           case "--moving" -> RandomRun.Mode.MOVING;
           case "--locking" -> RandomRun.Mode.LOCKING;
           case "--growing" -> RandomRun.Mode.GROWING;
+          case "--draining" -> RandomRun.Mode.DRAINING;
           default -> RandomRun.Mode.MIXED;
         };
     String[] args = Arrays.copyOfRange(words, mode == RandomRun.Mode.MIXED ? 0 : 1, words.length);

@@ -109,4 +109,20 @@ final class Stage {
   void tell(String event) {
     story.add("%7d ms  %s".formatted(chance.nowMs(), event));
   }
+
+  void cutOff(Region region) {
+    long forMs = chance.between(500, 20_000);
+    tell("cut off " + region + " for " + forMs + " ms");
+    world.cutOff(region);
+    undo(
+        forMs,
+        () ->
+            region
+                .others()
+                .forEach(
+                    other -> {
+                      world.network().mend(region.number(), other.number());
+                      world.network().mend(other.number(), region.number());
+                    }));
+  }
 }

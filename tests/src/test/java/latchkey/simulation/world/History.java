@@ -7,8 +7,11 @@ import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import latchkey.model.Device;
+import latchkey.model.Drains;
 import latchkey.model.Edit;
 import latchkey.model.Mark;
 import latchkey.model.Prefix;
@@ -52,6 +55,10 @@ public final class History {
   public final List<Box> boxes = new ArrayList<>();
   public final List<Login> logins = new ArrayList<>();
   public final List<Close> closes = new ArrayList<>();
+
+  /** The drains of each view that a server has had, by the index of their last change. */
+  public final NavigableMap<Long, Drains> drains = new TreeMap<>();
+
   public final List<Loss> losses = new ArrayList<>();
   public final List<Move> moves = new ArrayList<>();
   public final List<Change> changes = new ArrayList<>();

@@ -22,6 +22,7 @@ import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.link.Identity;
 import latchkey.model.Device;
+import latchkey.model.Drain;
 import latchkey.model.Growth;
 import latchkey.model.JobKey;
 import latchkey.model.Line;
@@ -83,6 +84,10 @@ public final class Server extends Node {
           @Override
           public void jumped(View view) {
             world.history().localLocks.forEach(lock -> lock.see(view));
+            view.drains().all().stream()
+                .mapToLong(Drain::movedAt)
+                .max()
+                .ifPresent(at -> world.history().drains.put(at, view.drains()));
           }
         });
     keeper.follow(mirror, around.loop(), around.settings().snapshotInterval(), otherThread);

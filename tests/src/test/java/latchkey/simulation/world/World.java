@@ -2,12 +2,14 @@ package latchkey.simulation.world;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import latchkey.consensus.raft.Timing;
+import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Growths;
 import latchkey.model.Layout;
@@ -164,11 +166,15 @@ public final class World {
     return layout;
   }
 
-  /** With all the growth that any server has heard of. */
+  /** With all the growth, and the newest drains, that any server has heard of. */
   public Layout grownLayout() {
     return new Layout(
         layout.regions(),
-        servers.stream().map(it -> it.view().growths()).reduce(Growths.NONE, Growths::with));
+        servers.stream()
+            .map(Server::view)
+            .sorted(Comparator.comparingLong(View::index).reversed())
+            .map(View::growths)
+            .reduce(Growths.NONE, Growths::with));
   }
 
   public int mostShardsIn(Region region) {

@@ -1,0 +1,77 @@
+package latchkey.server.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import latchkey.api.DrainReply;
+import latchkey.api.DrainRequest;
+import latchkey.model.Drain;
+import latchkey.model.Layout;
+import latchkey.model.Refused;
+import latchkey.server.Broker;
+import latchkey.server.api.http.Call;
+import latchkey.server.api.http.Endpoint;
+import latchkey.server.api.http.Reply;
+
+/** Lets an admin give a region's devices another home, and watch them move. */
+record DrainEndpoints(Broker broker) {
+  List<Endpoint> all() {
+    return List.of(
+        Endpoint.get("/v1/drains", this::read),
+        Endpoint.post(
+            "/v1/drains",
+            call -> {
+              broker.bearers().admitAdmin(call.bearer(), "drain", call.source());
+              return Bodies.SMALL_BYTES;
+            },
+            call -> completedFuture(call).thenComposeAsync(this::order)));
+  }
+
+  static DrainReply progress(Layout layout, int region, List<String> waitingFor) {
+    Drain drain = layout.drains().of(region);
+    long index = layout.drains().version();
+    String name = layout.nameOf(region);
+    return drain == null
+        ? new DrainReply(name, name, false, 0, 0, index, waitingFor)
+        : new DrainReply(
+            name,
+            layout.nameOf(drain.to()),
+            drain.isLost(),
+            drain.done(),
+            drain.steps(),
+            index,
+            waitingFor);
+  }
+
+  private CompletableFuture<Reply> read(Call call) {
+    return broker
+        .bearers()
+        .judge(call.bearer())
+        .thenApplyAsync(
+            _ -> {
+              List<String> named = call.query().getOrDefault("region", List.of());
+              if (!call.query().keySet().equals(Set.of("region")) || named.size() != 1) {
+                throw Refused.invalid("The only parameter is region, and it is needed once.");
+              }
+              return reply(broker.layout().require(named.getFirst()), List.of());
+            });
+  }
+
+  private CompletableFuture<Reply> order(Call call) {
+    DrainRequest request = Bodies.read(call.body(), DrainRequest.class);
+    int region = broker.layout().require(Specs.required(request.region(), "region"));
+    int to = broker.layout().require(Specs.required(request.to(), "to"));
+    boolean lost = Boolean.TRUE.equals(request.lost());
+    return broker
+        .bearers()
+        .judgeAdmin(call.bearer(), "drain", call.source())
+        .thenCompose(by -> broker.draining().order(by, region, to, lost, call.source()))
+        .thenApplyAsync(waitingFor -> reply(region, waitingFor));
+  }
+
+  private Reply reply(int region, List<String> waitingFor) {
+    return Bodies.reply(progress(broker.layout(), region, waitingFor));
+  }
+}

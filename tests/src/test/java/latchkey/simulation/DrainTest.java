@@ -1,0 +1,217 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.ALREADY_USED;
+import static latchkey.simulation.world.Outcome.CONFLICT;
+import static latchkey.simulation.world.Outcome.NO_LOGIN;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.REVOKED;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.DEPLOY;
+import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Population.SWITCH;
+import static latchkey.simulation.world.Region.CENTRAL;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import latchkey.model.Drain;
+import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Drainage;
+import latchkey.simulation.world.Listing;
+import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Node;
+import latchkey.simulation.world.Region;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+
+/** A region's devices get a home in another, and come back. */
+class DrainTest {
+  private static final String COMMAND = "show version";
+
+  private World world;
+  private Client west;
+  private Client east;
+
+  @InWorlds
+  void shellsAndTokensOutlastARegionThatIsSwitchedOffPastTheCeiling(long seed) {
+    begin(World.threeRegions(seed, Map.of("staleness_ceiling", "15s")));
+    List<Shell> open = List.of(west.logIn(BACKUP, ROUTER), west.logIn(BACKUP, SWITCH));
+    Shell revoked = west.logIn(DEPLOY, ROUTER);
+    assertThat(west.revoke(revoked)).isEqualTo(SAVED);
+    Shell unspent = west.connect(west.signIn(BACKUP), ROUTER);
+
+    move(WEST, EAST);
+    switchOff(WEST);
+
+    assertThat(east.redeem(unspent).isYes()).isTrue();
+    assertThat(east.redeem(east.reuse(unspent))).isEqualTo(ALREADY_USED);
+    world.runFor(ofSeconds(25));
+    Shell meanwhile = east.logIn(DEPLOY, ROUTER);
+    assertThat(meanwhile.name()).isEqualTo(DEPLOY);
+    assertThat(open).map(it -> east.run(it, COMMAND)).containsOnly(PERMITTED);
+    assertThat(Listing.tokensOf(BACKUP, east.server())).hasSize(3);
+
+    switchOn(WEST);
+    move(WEST, WEST);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(10));
+
+    assertThat(List.of(open.getFirst(), open.getLast(), unspent, meanwhile))
+        .map(it -> west.run(it, COMMAND))
+        .containsOnly(PERMITTED);
+    assertThat(west.run(revoked, COMMAND)).isEqualTo(REVOKED);
+  }
+
+  @InWorlds
+  void aTokenThatGoesThereAndBackWorksOnce(long seed) {
+    begin(World.threeRegions(seed));
+    Shell early = west.connect(west.signIn(BACKUP), ROUTER);
+    Shell late = west.connect(west.signIn(BACKUP), ROUTER);
+
+    move(WEST, EAST);
+    assertThat(west.redeem(early).isYes()).isTrue();
+    move(WEST, WEST);
+
+    for (Shell shell : List.of(early, late)) {
+      assertThat(east.redeem(shell).isYes()).isTrue();
+      assertThat(west.redeem(west.reuse(shell))).isEqualTo(ALREADY_USED);
+    }
+  }
+
+  @InWorlds
+  void aServerOfADrainedRegionKeepsItsPortsClosedUntilItCanServe(long seed) {
+    begin(World.threeRegions(seed, Map.of("snapshot_interval", "1s")));
+    move(WEST, EAST);
+    world.runFor(ofSeconds(3));
+    switchOff(WEST);
+
+    west.server().start();
+    world.runFor(ofSeconds(40));
+    assertThat(west.server().isReady()).isFalse();
+
+    switchOn(WEST);
+    assertThat(west.server().isReady()).isTrue();
+  }
+
+  /** The revocation comes first, so no later mark ends the good login. */
+  @InWorlds
+  void aShellThatALostRegionLetsInGetsNoRightsFromTheNewHomesLogin(long seed) {
+    begin(World.threeRegions(seed));
+    var thief = west.signIn(BACKUP);
+    callLostInACut();
+    assertThat(east.revoke(thief.signIn().subject())).isEqualTo(SAVED);
+    world.runFor(ofSeconds(1));
+    Shell good = east.open(east.connect(east.signIn(BACKUP), ROUTER, "tty0"));
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+    good.close();
+
+    Shell stolen = west.open(west.connect(thief, ROUTER, "tty0"));
+
+    assertThat(east.run(stolen, COMMAND)).isEqualTo(NO_LOGIN);
+    world.heal();
+    world.runFor(ofSeconds(10));
+    assertThat(west.run(stolen, COMMAND)).isEqualTo(NO_LOGIN);
+    move(WEST, WEST);
+    assertThat(west.run(stolen, COMMAND)).isEqualTo(REVOKED);
+  }
+
+  @InWorlds
+  void noTokenWorksOnBothSidesOfALostRegion(long seed) {
+    begin(World.threeRegions(seed));
+    Shell older = west.connect(west.signIn(BACKUP), ROUTER);
+    callLostInACut();
+    Shell newer = east.connect(east.signIn(BACKUP), ROUTER);
+
+    assertThat(west.redeem(older).isYes()).isTrue();
+    assertThat(east.redeem(newer).isYes()).isTrue();
+    assertThat(east.redeem(older).isDecided()).isFalse();
+    assertThat(west.redeem(newer).isDecided()).isFalse();
+
+    world.heal();
+    world.runFor(ofSeconds(10));
+    for (Client side : List.of(west, east)) {
+      for (Shell shell : List.of(older, newer)) {
+        assertThat(side.redeem(shell).isYes()).isTrue();
+        assertThat(side.redeem(side.reuse(shell))).isEqualTo(ALREADY_USED);
+      }
+    }
+  }
+
+  @InWorlds
+  void aDrainWhoseSenderDiesInAStepIsFinishedAsLost(long seed) {
+    begin(World.threeRegions(seed));
+    assertThat(admin().order(WEST, EAST, false).awaitYes()).isEmpty();
+    world.runUntil(this::isInAStep);
+    switchOff(WEST);
+    world.runFor(ofSeconds(10));
+
+    assertThat(admin().order(WEST, CENTRAL, true).await()).isEqualTo(CONFLICT);
+    assertThat(admin().order(WEST, EAST, true).awaitYes()).isEmpty();
+
+    world.runFor(ofSeconds(1));
+    assertThat(List.of(ROUTER, SWITCH))
+        .map(it -> east.logIn(BACKUP, it).run(COMMAND))
+        .containsOnly(PERMITTED);
+    assertThat(admin().order(WEST, WEST, false).awaitYes())
+        .contains("shard 0 of west does not answer");
+  }
+
+  @InWorlds
+  void devicesGoBackToTheirOwnRegionIfTheirHostIsLost(long seed) {
+    begin(World.threeRegions(seed));
+    move(WEST, EAST);
+    assertThat(admin().order(EAST, CENTRAL, false).await()).isEqualTo(CONFLICT);
+    switchOff(EAST);
+    world.runFor(ofSeconds(10));
+
+    assertThat(admin().order(EAST, WEST, true).awaitYes()).isEmpty();
+
+    world.runFor(ofSeconds(1));
+    assertThat(west.logIn(BACKUP, ROUTER).run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  private void begin(World serving) {
+    world = serving;
+    west = world.region(WEST);
+    east = world.region(EAST);
+  }
+
+  private Drainage admin() {
+    return new Drainage(world.region(CENTRAL).server());
+  }
+
+  private boolean isInAStep() {
+    Drain moving = new Drainage(west.server()).moving();
+    return moving != null && moving.begun() > moving.done();
+  }
+
+  private void move(Region region, Region to) {
+    assertThat(admin().order(region, to, false).awaitYes()).isEmpty();
+    world.runUntil(() -> admin().moving() == null);
+    world.runFor(ofSeconds(1));
+  }
+
+  private void callLostInACut() {
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(10));
+    assertThat(admin().order(WEST, EAST, true).awaitYes()).isEmpty();
+    world.runFor(ofSeconds(1));
+  }
+
+  private void switchOff(Region region) {
+    world.servers(region).forEach(Node::kill);
+    world.groups().stream()
+        .flatMap(List::stream)
+        .filter(it -> it.region() == region)
+        .forEach(Member::cutPower);
+  }
+
+  private void switchOn(Region region) {
+    world.nodes(region).forEach(Node::start);
+    world.awaitServing();
+  }
+}

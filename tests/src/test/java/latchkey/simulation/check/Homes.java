@@ -1,0 +1,43 @@
+package latchkey.simulation.check;
+
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import latchkey.model.Drain;
+import latchkey.model.Drains;
+import latchkey.simulation.world.Region;
+import latchkey.simulation.world.World;
+
+/** Where drains have put a region's devices. */
+record Homes(World world) {
+  /** The regions that kept any of them in one of these views. */
+  Set<Region> of(String region, Span views) {
+    int own = world.layout().indexOf(region);
+    var first = world.history().drains.floorEntry(views.from());
+    return Stream.concat(
+            Stream.of(first == null ? Drains.NONE : first.getValue()),
+            world
+                .history()
+                .drains
+                .subMap(views.from(), false, Math.max(views.from(), views.to()), true)
+                .values()
+                .stream())
+        .map(it -> it.of(own))
+        .flatMap(
+            it ->
+                it == null
+                    ? Stream.of(own)
+                    : it.isMoving() ? Stream.of(it.from(), it.to()) : Stream.of(it.to()))
+        .map(Region.ALL::get)
+        .collect(Collectors.toSet());
+  }
+
+  /** Whether their home was called lost between these views, so that nothing was handed over. */
+  boolean split(String region, Span views) {
+    return world.history().drains.values().stream()
+        .flatMap(it -> it.all().stream())
+        .filter(it -> it.plan().name().equals(region))
+        .map(Drain::splitAt)
+        .anyMatch(views::crosses);
+  }
+}
