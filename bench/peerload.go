@@ -137,7 +137,9 @@ type vault struct {
 }
 
 func (v vault) mint() ticket {
-	var reply struct{ Data struct{ Key, Username string } }
+	var reply struct {
+		Data struct{ Key, Username string }
+	}
 	v.json("/v1/ssh/creds/login", v.credential, "ip", "192.0.2.7", &reply)
 	return ticket{reply.Data.Username, reply.Data.Key}
 }

@@ -17,14 +17,17 @@ import tempfile
 import time
 import urllib.request
 from pathlib import Path
+from typing import Any
 
 import logins
 
 HERE = Path(__file__).resolve().parent
 MEMBERS = range(3)
 
+Json = dict[str, Any]
 
-def free_urls():
+
+def free_urls() -> tuple[list[str], list[str]]:
     """Two for each member: one for its clients, and one for its peers."""
     with contextlib.ExitStack() as held:
         sockets = [held.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(6)]
@@ -35,7 +38,7 @@ def free_urls():
 class Peer:
     """The folder, certificate and processes of one etcd or Vault cluster."""
 
-    def __init__(self, folder, cpus, cleanup):
+    def __init__(self, folder: Path, cpus: str, cleanup: contextlib.ExitStack) -> None:
         self.folder, self.cpus, self.cleanup = folder, cpus, cleanup
         self.certificate, self.key = str(folder / "peer.pem"), str(folder / "peer.key")
         subprocess.run(
@@ -46,7 +49,7 @@ class Peer:
             capture_output=True,
         )
 
-    def start(self, *command):
+    def start(self, *command: str) -> None:
         with (self.folder / "log").open("a") as log:
             member = subprocess.Popen(
                 ["taskset", "-c", self.cpus, *command], stdout=log, stderr=log
@@ -54,7 +57,7 @@ class Peer:
         self.cleanup.callback(member.wait)
         self.cleanup.callback(member.kill)
 
-    def post(self, url, body, token=""):
+    def post(self, url: str, body: Json, token: str = "") -> Any:
         """Asks until it gets an answer, for at most a minute."""
         tls = ssl.create_default_context(cafile=self.certificate)
         request = urllib.request.Request(url, json.dumps(body).encode(), {"X-Vault-Token": token})
@@ -67,7 +70,7 @@ class Peer:
         sys.exit(f"{url} does not answer:\n{(self.folder / 'log').read_text()[-2000:]}")
 
 
-def start_etcd(folder, cpus, cleanup):
+def start_etcd(folder: Path, cpus: str, cleanup: contextlib.ExitStack) -> Json:
     peer = Peer(folder, cpus, cleanup)
     urls, peer_urls = free_urls()
     for n in MEMBERS:
@@ -93,7 +96,7 @@ def start_etcd(folder, cpus, cleanup):
                 return {"url": url, "ca": peer.certificate}
 
 
-def start_vault(folder, cpus, cleanup):
+def start_vault(folder: Path, cpus: str, cleanup: contextlib.ExitStack) -> Json:
     peer = Peer(folder, cpus, cleanup)
     urls, peer_urls = free_urls()
     for n in MEMBERS:
@@ -129,9 +132,9 @@ def start_vault(folder, cpus, cleanup):
     return {"url": leader, "ca": peer.certificate, "credentials": [token]}
 
 
-def start_latchkey(folder, cpus, cleanup):
-    def lab(verb, *options):
-        command = ["./latchkey", "lab", verb, "--dir", folder, *options]
+def start_latchkey(folder: Path, cpus: str, cleanup: contextlib.ExitStack) -> Json:
+    def lab(verb: str, *options: str) -> None:
+        command = ["./latchkey", "lab", verb, "--dir", str(folder), *options]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
     cleanup.callback(lab, "down")
@@ -162,14 +165,14 @@ def start_latchkey(folder, cpus, cleanup):
 SYSTEMS = {"latchkey": start_latchkey, "etcd": start_etcd, "vault": start_vault}
 
 
-def measure(system, cpus, args):
+def measure(system: str, cpus: str, args: argparse.Namespace) -> None:
     with contextlib.ExitStack() as cleanup:
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         target = SYSTEMS[system](folder, cpus, cleanup) | {"system": system}
         (folder / "target.json").write_text(json.dumps(target))
         subprocess.run(["go", "build", "-o", folder / "load", HERE / "peerload.go"], check=True)
 
-        def load(option, warm_up_s):
+        def load(option: str, warm_up_s: int) -> None:
             print(system, option, end=" ", flush=True)
             times = [f"-warmup={warm_up_s}s", f"-time={args.seconds}s"]
             subprocess.run([folder / "load", option, *times, folder / "target.json"], check=True)
@@ -179,7 +182,7 @@ def measure(system, cpus, args):
         load(f"-rate={args.rate}", 3)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Run it from the project's root.")
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS))
     parser.add_argument("--cpus", type=int, default=3, help="how many a system gets")
