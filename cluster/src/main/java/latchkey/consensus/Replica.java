@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import latchkey.model.Decision;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.runtime.Gate;
@@ -48,7 +49,11 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   private record Entry(int level, long run, long batch, long timeMs, List<byte[]> commands) {}
 
   /** With no command, a barrier. */
-  private record Offered(byte @Nullable [] command, int level, CompletableFuture<Object> result) {}
+  private record Offered(
+      byte @Nullable [] command, int level, CompletableFuture<Decision> result) {}
+
+  /** It has one of the two. */
+  private record Outcome(@Nullable Decision decision, @Nullable Refused refused) {}
 
   private record Batch(long appendedAtMs, List<Offered> offers) {}
 
@@ -157,12 +162,12 @@ public final class Replica<C> implements ReplicatedLog.Listener {
    * Commits a command. Fails with {@link Refused} if that is the decision or the queue is full, and
    * with {@link NotLeaderException} if it may or may not commit.
    */
-  public CompletableFuture<Object> submit(C command) {
+  public CompletableFuture<Decision> submit(C command) {
     return submit(command, machine.level());
   }
 
   /** Commits the command that raises the group to this level, which every member must support. */
-  public CompletableFuture<Object> submit(C command, int level) {
+  public CompletableFuture<Decision> submit(C command, int level) {
     try {
       return isLeader()
           ? offer(commands.encode(command, level), level)
@@ -177,7 +182,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
    * As {@link #submit}, for a command that nobody waits for. It shares the next entry, and gets one
    * of its own only if none comes soon.
    */
-  public CompletableFuture<Object> submitInCompany(C command) {
+  public CompletableFuture<Decision> submitInCompany(C command) {
     if (company == null) {
       company = new CompletableFuture<>();
       companyTimer = loop.schedule(COMPANY_WAIT_MS, this::releaseCompany);
@@ -189,7 +194,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
    * Completes once an entry made after this call is applied: this member led a majority since the
    * call, and holds everything that was committed before it.
    */
-  public CompletableFuture<Object> barrier() {
+  public CompletableFuture<Decision> barrier() {
     return isLeader() ? offer(null, machine.level()) : failedFuture(new NotLeaderException());
   }
 
@@ -249,13 +254,9 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     applied = position;
     appliedAtMs = loop.monotonicMs();
 
-    var results = new ArrayDeque<Object>(entry.commands().size());
+    var results = new ArrayDeque<Outcome>(entry.commands().size());
     for (byte[] command : entry.commands()) {
-      try {
-        results.add(machine.apply(commands.decode(command, entry.level())));
-      } catch (Refused refused) {
-        results.add(refused);
-      }
+      results.add(decide(commands.decode(command, entry.level())));
     }
     Batch waiting = entry.run() == run ? inFlight.remove(entry.batch()) : null;
     if (waiting != null) {
@@ -263,11 +264,12 @@ public final class Replica<C> implements ReplicatedLog.Listener {
       ledAtMs = waiting.appendedAtMs();
       commits.add(waiting.appendedAtMs(), loop.monotonicMs());
       for (Offered offered : waiting.offers()) {
-        Object result = offered.command() == null ? Done.DONE : results.remove();
-        if (result instanceof Refused refused) {
-          offered.result().completeExceptionally(refused);
+        Outcome result =
+            offered.command() == null ? new Outcome(Done.DONE, null) : results.remove();
+        if (result.refused() != null) {
+          offered.result().completeExceptionally(result.refused());
         } else {
-          offered.result().complete(result);
+          offered.result().complete(result.decision());
         }
       }
       flushSoon();
@@ -275,6 +277,14 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     onProgress.run();
     if (isLeader()) {
       lead.recheck();
+    }
+  }
+
+  private Outcome decide(C command) {
+    try {
+      return new Outcome(machine.apply(command), null);
+    } catch (Refused refused) {
+      return new Outcome(null, refused);
     }
   }
 
@@ -334,7 +344,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     }
   }
 
-  private CompletableFuture<Object> offer(byte @Nullable [] command, int level) {
+  private CompletableFuture<Decision> offer(byte @Nullable [] command, int level) {
     if (command != null && (queue.size() >= MAX_QUEUED || queuedBytes >= MAX_QUEUED_BYTES)) {
       return failedFuture(new Refused(Refusal.OVERLOADED));
     }

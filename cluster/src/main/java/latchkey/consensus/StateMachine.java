@@ -2,6 +2,7 @@ package latchkey.consensus;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import latchkey.model.Decision;
 import latchkey.wire.FrozenPart;
 
 /**
@@ -13,7 +14,7 @@ public interface StateMachine<C> {
   void advance(long nowMs);
 
   /** Decides a command, at the time of the last {@link #advance}. Throws {@link Refused} for no. */
-  Object apply(C command);
+  Decision apply(C command);
 
   /** An operator overrode a member's floor, so entries that were committed before may be gone. */
   void enterEra(long era);

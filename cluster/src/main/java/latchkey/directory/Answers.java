@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
+import latchkey.model.Decision;
 import latchkey.model.Digest;
 import latchkey.model.LostHistory;
 import latchkey.model.Refusal;
@@ -50,7 +51,7 @@ final class Answers {
   }
 
   /** The earlier decision on this request if there is one, and otherwise this new one. */
-  Object once(Digest id, Digest content, long nowMs, Supplier<Object> decide) {
+  Decision once(Digest id, Digest content, long nowMs, Supplier<Decision> decide) {
     Answer answer = answers.get(id);
     if (answer == null) {
       answer = new Answer(id, content, nowMs, outcomeOf(decide));
@@ -123,9 +124,9 @@ final class Answers {
     ANSWERS.readAll(in).forEach(answer -> answers.put(answer.id(), answer));
   }
 
-  private static Outcome outcomeOf(Supplier<Object> decide) {
+  private static Outcome outcomeOf(Supplier<Decision> decide) {
     try {
-      Object result = decide.get();
+      Decision result = decide.get();
       return result instanceof SignIn signIn
           ? new Outcome.SignedIn(signIn)
           : new Outcome.WasSaved((Saved) result);

@@ -23,6 +23,7 @@ import latchkey.link.Identity;
 import latchkey.link.Lane;
 import latchkey.link.Service;
 import latchkey.model.Account;
+import latchkey.model.Decision;
 import latchkey.model.Drains;
 import latchkey.model.Growth;
 import latchkey.model.Layout;
@@ -239,7 +240,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
     return state.isFounded() ? state.mirror().index() : 0;
   }
 
-  private CompletableFuture<Object> submit(DirectoryCommand change) {
+  private CompletableFuture<Decision> submit(DirectoryCommand change) {
     return upgrade.inTurn(() -> replica.submit(change));
   }
 
@@ -272,20 +273,20 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   }
 
   /** A restore or an override may have lost the commit of a level that a witness has reached. */
-  private CompletableFuture<Object> onceAtLevel(int level, long index) {
+  private CompletableFuture<Decision> onceAtLevel(int level, long index) {
     return level > state.level() && state.isFounded()
         ? replica.submit(new DirectoryCommand.Regain(level, index), level)
         : replica.barrier();
   }
 
-  private CompletableFuture<Object> raise(DirectoryRequest.Raise raise) {
+  private CompletableFuture<Decision> raise(DirectoryRequest.Raise raise) {
     ChangeRules.checkAdmin(raise.by(), state.mirror().view(), replica.nowMs());
     return replica
         .submit(new DirectoryCommand.Raise(raise.level()), raise.level())
         .thenCompose(saved -> appliedByAPeer((Saved) saved));
   }
 
-  private CompletableFuture<Object> deny(Identity caller, LateDenials late) {
+  private CompletableFuture<Decision> deny(Identity caller, LateDenials late) {
     return submit(new DirectoryCommand.Deny(late))
         .thenCompose(
             result -> {
@@ -320,7 +321,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   }
 
   /** Once two members have applied a change, any two reveal it, even with no leader (P5, P6). */
-  private CompletableFuture<Object> appliedByAPeer(Saved saved) {
+  private CompletableFuture<Decision> appliedByAPeer(Saved saved) {
     tellFollowers();
     return firstPeerToApply(saved.index(), MAX_PATIENCE_MS, Refusal.UNKNOWN_OUTCOME)
         .thenApply(_ -> saved);

@@ -20,6 +20,7 @@ import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Account;
 import latchkey.model.Authority;
+import latchkey.model.Decision;
 import latchkey.model.Digest;
 import latchkey.model.Drains;
 import latchkey.model.Edit;
@@ -112,7 +113,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   }
 
   @Override
-  public Object apply(DirectoryCommand command) {
+  public Decision apply(DirectoryCommand command) {
     return switch (command) {
       case DirectoryCommand.Proposed(Proposal proposal) -> decide(proposal);
       case DirectoryCommand.Found(Account admin, int level) ->
@@ -233,7 +234,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     secrets.spent(SecretSteps.UNKNOWN, name, version, step);
   }
 
-  private Object decide(Proposal proposal) {
+  private Decision decide(Proposal proposal) {
     return switch (proposal) {
       case Proposal.WriteMarks(Proposal.Origin origin, List<Mark> marks) ->
           change(
@@ -293,7 +294,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   }
 
   /** The refusal is not remembered, so that the same request can come again with a new plan. */
-  private Object unlessOvertaken(
+  private Decision unlessOvertaken(
       long basis,
       Footprint footprint,
       Proposal.Origin origin,
@@ -303,7 +304,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       overtaking.checkPlan(basis, footprint, chunks, view());
     }
     Estate before = view().estate();
-    Object result = decide(change);
+    Decision result = decide(change);
     if (view().estate() != before) {
       overtaking.notePlan(footprint, chunks, (Saved) result, view(), nowMs);
     }
@@ -327,8 +328,8 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   /**
    * A retry is answered even if its sign-in has died since: the change itself may have killed it.
    */
-  private Object change(
-      Proposal.Origin origin, Consumer<SignIn> checkRight, Supplier<Object> decide) {
+  private Decision change(
+      Proposal.Origin origin, Consumer<SignIn> checkRight, Supplier<Decision> decide) {
     Proposal.Origin.Former former = origin.former().orElse(null);
     if (former != null && changes.has(former.id(), former.content())) {
       return changes.once(former.id(), former.content(), nowMs, decide);
@@ -336,7 +337,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     if (!changes.has(origin.id())) {
       checkRight.accept(origin.by());
     }
-    Object result = changes.once(origin.id(), origin.content(), nowMs, decide);
+    Decision result = changes.once(origin.id(), origin.content(), nowMs, decide);
     // A retry may also go to a server that has yet to hear of the new level.
     return former == null || changes.has(former.id())
         ? result
@@ -430,7 +431,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     return Done.DONE;
   }
 
-  private Object switchOn(Proposal.SwitchOn switchOn) {
+  private Decision switchOn(Proposal.SwitchOn switchOn) {
     long bulk = switchOn.bulk();
     if (!changes.has(switchOn.origin().id()) && view().chunksOf(bulk).size() != switchOn.chunks()) {
       throw bulkLost();

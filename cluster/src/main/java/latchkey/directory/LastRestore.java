@@ -11,6 +11,7 @@ import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Account;
+import latchkey.model.Decision;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
@@ -26,7 +27,7 @@ final class LastRestore {
    * @param index the directory had them all by then
    * @param lines one for each admin, removal and mark, in words for the audit log
    */
-  record Taken(long index, List<String> lines) {}
+  record Taken(long index, List<String> lines) implements Decision {}
 
   /**
    * The directory lacks nothing that a view denies which is below one of {@code heard}, in its era.

@@ -13,6 +13,7 @@ import latchkey.feed.Mirror;
 import latchkey.feed.Page;
 import latchkey.feed.Publisher;
 import latchkey.feed.View;
+import latchkey.model.Decision;
 import latchkey.model.Mark;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -39,15 +40,15 @@ final class NamesUpgrade {
   }
 
   /** Makes a change at once, unless it would come between an upgrade's reading and its entry. */
-  CompletableFuture<Object> inTurn(Supplier<CompletableFuture<Object>> change) {
+  CompletableFuture<Decision> inTurn(Supplier<CompletableFuture<Decision>> change) {
     return logged.isDone() ? change.get() : logged.thenCompose(_ -> inTurn(change));
   }
 
   /** Fails with {@link Refusal#CONFLICT} if the shards must be asked again. */
-  CompletableFuture<Object> commit(DirectoryRequest.Upgrade asked) {
+  CompletableFuture<Decision> commit(DirectoryRequest.Upgrade asked) {
     return inTurn(
         () -> {
-          CompletableFuture<CompletableFuture<Object>> submitted =
+          CompletableFuture<CompletableFuture<Decision>> submitted =
               replica
                   .barrier()
                   .thenApply(_ -> replica.submit(commandFor(asked), asked.raise().level()));

@@ -3,12 +3,13 @@ package latchkey.directory;
 import java.util.List;
 import latchkey.feed.View;
 import latchkey.model.Account;
+import latchkey.model.Decision;
 import latchkey.model.Need;
 import latchkey.model.Subject;
 import latchkey.model.Target;
 
 /** The subjects of each target in a request for marks. */
-public record Resolved(List<List<Subject>> subjects) {
+public record Resolved(List<List<Subject>> subjects) implements Decision {
   /** See {@link Target#subjectsOf}. */
   public static Resolved in(View view, List<Target> targets) {
     return new Resolved(Target.subjectsOf(targets, view.estate(), it -> isKnown(it, view)));

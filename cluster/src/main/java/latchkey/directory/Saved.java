@@ -1,4 +1,6 @@
 package latchkey.directory;
 
+import latchkey.model.Decision;
+
 /** A change took effect at this index, and a majority has applied it. */
-public record Saved(long index) {}
+public record Saved(long index) implements Decision {}

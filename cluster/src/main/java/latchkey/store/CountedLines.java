@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import latchkey.consensus.Done;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
+import latchkey.model.Decision;
 import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
@@ -85,7 +86,7 @@ final class CountedLines implements Lines, Lines.Freight {
   }
 
   @Override
-  public Object apply(StoreCommand command, long newestMint, long nowMs) {
+  public Decision apply(StoreCommand command, long newestMint, long nowMs) {
     switch (command) {
       case StoreCommand.Inspect(Line line) -> {
         home.requireNameRead(line);

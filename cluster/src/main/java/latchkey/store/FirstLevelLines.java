@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import latchkey.consensus.Done;
 import latchkey.feed.Mirror;
+import latchkey.model.Decision;
 import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
@@ -70,7 +71,7 @@ final class FirstLevelLines implements Lines {
   }
 
   @Override
-  public Object apply(StoreCommand command, long newestMint, long nowMs) {
+  public Decision apply(StoreCommand command, long newestMint, long nowMs) {
     switch (command) {
       case StoreCommand.Inspect(Line line) -> {
         noteCommand(line, nowMs);

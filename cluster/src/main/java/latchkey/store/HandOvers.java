@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import latchkey.consensus.Replica;
 import latchkey.consensus.Surroundings;
+import latchkey.model.Decision;
 import latchkey.model.Estate;
 import latchkey.model.Layout;
 import latchkey.model.Lineage;
@@ -117,7 +118,7 @@ final class HandOvers implements Settlements.Paths {
   }
 
   @Override
-  public CompletableFuture<Object> commit(StoreCommand.Inherit inherit) {
+  public CompletableFuture<Decision> commit(StoreCommand.Inherit inherit) {
     return replica.submit(inherit);
   }
 

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import latchkey.consensus.Done;
 import latchkey.consensus.NotLeaderException;
 import latchkey.consensus.Replica;
 import latchkey.consensus.Surroundings;
@@ -139,7 +140,7 @@ final class Importer {
         .thenCompose(
             loss ->
                 transfers.hasAllowedFor(loss)
-                    ? completedFuture(true)
+                    ? completedFuture(Done.DONE)
                     : replica.submit(new StoreCommand.SenderLost(loss)));
   }
 

@@ -1,5 +1,6 @@
 package latchkey.store;
 
+import latchkey.model.Decision;
 import latchkey.wire.Since;
 
 /**
@@ -8,7 +9,8 @@ import latchkey.wire.Since;
  * @param number that of the name to log in with
  * @param deposited whether the shard holds its audit record
  */
-public record Issued(long expiresAtMs, @Since(2) long number, @Since(3) boolean deposited) {
+public record Issued(long expiresAtMs, @Since(2) long number, @Since(3) boolean deposited)
+    implements Decision {
   Issued(long expiresAtMs, long number) {
     this(expiresAtMs, number, false);
   }

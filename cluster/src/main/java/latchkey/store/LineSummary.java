@@ -1,6 +1,7 @@
 package latchkey.store;
 
 import java.util.Optional;
+import latchkey.model.Decision;
 import latchkey.model.Refusal;
 import latchkey.wire.Since;
 
@@ -13,7 +14,8 @@ import latchkey.wire.Since;
  * @param offered it has no login, but a stand-in has lately offered its name
  */
 public record LineSummary(
-    Optional<Refusal> refusal, long markIndex, long liveForMs, @Since(5) boolean offered) {
+    Optional<Refusal> refusal, long markIndex, long liveForMs, @Since(5) boolean offered)
+    implements Decision {
   public LineSummary(Optional<Refusal> refusal, long markIndex, long liveForMs) {
     this(refusal, markIndex, liveForMs, false);
   }

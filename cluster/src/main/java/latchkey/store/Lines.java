@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import latchkey.feed.View;
+import latchkey.model.Decision;
 import latchkey.model.Line;
 import latchkey.model.Minted;
 import latchkey.store.logins.Entry;
@@ -83,7 +84,7 @@ sealed interface Lines permits FirstLevelLines, CountedLines, NamedLines {
   default void catchUp(String device, long newestMint) {}
 
   /** Decides any command about lines. */
-  Object apply(StoreCommand command, long newestMint, long nowMs);
+  Decision apply(StoreCommand command, long newestMint, long nowMs);
 
   /** The mirror has moved on from this view. */
   default void follow(View before, long nowMs) {}

@@ -8,6 +8,7 @@ import java.util.stream.LongStream;
 import latchkey.consensus.Replica;
 import latchkey.feed.View;
 import latchkey.model.Authority;
+import latchkey.model.Decision;
 import latchkey.model.LocalLock;
 import latchkey.model.Need;
 import latchkey.model.Refusal;
@@ -31,7 +32,7 @@ record LocalLockDesk(Replica<StoreCommand> replica, StoreState state, long ceili
   }
 
   /** A sender that is behind the horizon may have missed their end, which no mark now shows. */
-  CompletableFuture<Object> take(StoreRequest.PassLocks passed) {
+  CompletableFuture<Decision> take(StoreRequest.PassLocks passed) {
     return passed.markIndex() < state.mirror.view().marks().horizon()
         ? CompletableFuture.failedFuture(new Refused(Refusal.CONFLICT))
         : replica.submit(new StoreCommand.TakeLocks(passed.locks()));

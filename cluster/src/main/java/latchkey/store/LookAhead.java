@@ -6,9 +6,11 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import latchkey.consensus.Done;
 import latchkey.directory.DirectoryClient;
 import latchkey.feed.Mirror;
 import latchkey.feed.Page;
+import latchkey.model.Decision;
 import latchkey.runtime.Loop;
 import latchkey.wire.Feature;
 
@@ -23,7 +25,7 @@ final class LookAhead {
   private final Loop loop;
   private final Mirror mirror;
   private final DirectoryClient directory;
-  private final Function<Page, CompletableFuture<Object>> commit;
+  private final Function<Page, CompletableFuture<Decision>> commit;
   private final Set<String> asked = new HashSet<>();
   private long committingTo;
 
@@ -31,7 +33,7 @@ final class LookAhead {
       Loop loop,
       Mirror mirror,
       DirectoryClient directory,
-      Function<Page, CompletableFuture<Object>> commit) {
+      Function<Page, CompletableFuture<Decision>> commit) {
     this.loop = loop;
     this.mirror = mirror;
     this.directory = directory;
@@ -61,12 +63,12 @@ final class LookAhead {
     }
   }
 
-  private CompletableFuture<Object> commitIfNew(Page page) {
+  private CompletableFuture<Decision> commitIfNew(Page page) {
     if (page instanceof Page.Ahead ahead
         && ahead.reach() > Math.max(committingTo, mirror.known())) {
       committingTo = ahead.reach();
       return commit.apply(page).whenComplete((_, _) -> committingTo = 0);
     }
-    return completedFuture(page);
+    return completedFuture(Done.DONE);
   }
 }

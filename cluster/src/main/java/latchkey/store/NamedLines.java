@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import latchkey.consensus.Done;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
+import latchkey.model.Decision;
 import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
@@ -175,7 +176,7 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
 
   /** All but the first two come only from a server that has yet to learn of the upgrade. */
   @Override
-  public Object apply(StoreCommand command, long newestMint, long nowMs) {
+  public Decision apply(StoreCommand command, long newestMint, long nowMs) {
     return switch (command) {
       case StoreCommand.Account(List<SessionRecord> records, boolean copies) ->
           copies ? accountCopies(records, nowMs) : account(records, nowMs);

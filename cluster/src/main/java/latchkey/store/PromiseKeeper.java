@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import latchkey.consensus.Promise;
+import latchkey.model.Decision;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.wire.Codec;
@@ -19,7 +20,8 @@ final class PromiseKeeper {
    *
    * @param promisedBy the run that made that promise, or 0
    */
-  record Run(long number, long write, Optional<Promise> promise, @Since(2) long promisedBy) {}
+  record Run(long number, long write, Optional<Promise> promise, @Since(2) long promisedBy)
+      implements Decision {}
 
   private static final Codec<Run> RUNS = Codec.of(Run.class);
 

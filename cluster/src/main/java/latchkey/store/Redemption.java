@@ -1,6 +1,7 @@
 package latchkey.store;
 
 import java.util.Optional;
+import latchkey.model.Decision;
 import latchkey.model.Refusal;
 import latchkey.wire.Bytes;
 import latchkey.wire.Since;
@@ -26,7 +27,8 @@ public record Redemption(
     @Since(2) long freeNumber,
     @Since(2) Bytes attributes,
     @Since(3) boolean deposited,
-    @Since(5) String origin) {
+    @Since(5) String origin)
+    implements Decision {
   static final Bytes NO_ATTRIBUTES = new Bytes(new byte[0]);
 
   public static Redemption refused(Refusal refusal, String tokenId) {

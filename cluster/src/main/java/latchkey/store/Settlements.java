@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import latchkey.model.Decision;
 import latchkey.model.Lineage;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -29,7 +30,7 @@ final class Settlements {
   interface Paths {
     CompletableFuture<Bequest> fetch(Lineage.Origin origin, long after);
 
-    CompletableFuture<Object> commit(StoreCommand.Inherit inherit);
+    CompletableFuture<Decision> commit(StoreCommand.Inherit inherit);
 
     /** The number of the shard that {@link #fetch} would ask now. */
     default int shardOf(Lineage.Origin origin) {
@@ -42,7 +43,7 @@ final class Settlements {
   private final StoreState state;
   private final Paths paths;
   private final Executor loop;
-  private final Map<String, CompletableFuture<Object>> attempts = new HashMap<>();
+  private final Map<String, CompletableFuture<Decision>> attempts = new HashMap<>();
 
   Settlements(StoreState state, Paths paths, Executor loop) {
     this.state = state;
@@ -56,7 +57,7 @@ final class Settlements {
       return completedFuture(true);
     }
     Lineage first = isByBox() ? inheritance().firstDue(heir) : heir;
-    CompletableFuture<Object> attempt = attempts.get(first.id());
+    CompletableFuture<Decision> attempt = attempts.get(first.id());
     if (attempt == null) {
       attempt = new Attempt(first).begin();
       attempts.put(first.id(), attempt);
@@ -91,7 +92,7 @@ final class Settlements {
       origins = new ArrayDeque<>(heir.origins());
     }
 
-    CompletableFuture<Object> begin() {
+    CompletableFuture<Decision> begin() {
       if (origins.isEmpty() && !Feature.EXACT_CLOSES.isOnAt(state.level())) {
         return movedTooOften();
       } else if (origins.isEmpty()) {
@@ -101,11 +102,11 @@ final class Settlements {
       return run();
     }
 
-    CompletableFuture<Object> run() {
+    CompletableFuture<Decision> run() {
       return origins.isEmpty() ? commit(true) : fetch(origins.remove(), 0);
     }
 
-    CompletableFuture<Object> fetch(Lineage.Origin origin, long after) {
+    CompletableFuture<Decision> fetch(Lineage.Origin origin, long after) {
       Lineage from = origin.from();
       if (heir.hasTheLinesOf(from)) {
         return goOn(from, inheritance().settled(from));
@@ -124,12 +125,12 @@ final class Settlements {
     }
 
     /** Lines have other numbers in a shard that they have moved to. */
-    CompletableFuture<Object> fetchMore(Lineage.Origin origin, long after, int shard) {
+    CompletableFuture<Decision> fetchMore(Lineage.Origin origin, long after, int shard) {
       return fetch(origin, paths.shardOf(origin) == shard ? after : 0);
     }
 
     /** Where former records do not fetch their own inheritance, their heirs have to. */
-    CompletableFuture<Object> goOn(Lineage from, int settled) {
+    CompletableFuture<Decision> goOn(Lineage from, int settled) {
       if (settled < from.generation()) {
         if (byBox) {
           return failedFuture(new Refused(Refusal.NO_STORE));
@@ -143,7 +144,7 @@ final class Settlements {
           : run();
     }
 
-    CompletableFuture<Object> commit(boolean last) {
+    CompletableFuture<Decision> commit(boolean last) {
       Lineage named = state.mirror.view().estate().lineages().brief(heir);
       var inherit =
           new StoreCommand.Inherit(
@@ -158,7 +159,7 @@ final class Settlements {
     }
 
     /** Only origins that were nested in one another have been cut short. */
-    CompletableFuture<Object> movedTooOften() {
+    CompletableFuture<Decision> movedTooOften() {
       return failedFuture(
           new Refused(
               Refusal.CONFLICT,

@@ -23,6 +23,7 @@ import latchkey.feed.View;
 import latchkey.feed.Want;
 import latchkey.link.Identity;
 import latchkey.link.Service;
+import latchkey.model.Decision;
 import latchkey.model.Growth;
 import latchkey.model.Layout;
 import latchkey.model.Line;
@@ -273,7 +274,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     return ceiling.hasDiverged() ? 0 : state.mirror.index();
   }
 
-  private CompletableFuture<Object> decide(
+  private CompletableFuture<Decision> decide(
       Identity caller, long markIndex, StoreCommand.FromServer command) {
     mintGate.noteRequest();
     return switch (command) {
@@ -334,7 +335,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
                     : failedFuture(new Refused(Refusal.NO_STORE)));
   }
 
-  private CompletableFuture<Object> submitOnceInherited(StoreCommand.FromServer command) {
+  private CompletableFuture<Decision> submitOnceInherited(StoreCommand.FromServer command) {
     String device = command.device();
     if (awaits(command)) {
       boolean isRecord =
@@ -354,7 +355,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   }
 
   /** Until the token is here, it would be taken for one that was never minted. */
-  private CompletableFuture<Object> forwarded(
+  private CompletableFuture<Decision> forwarded(
       StoreRequest.Forward forward, BooleanSupplier arrived, int crossings) {
     return importer
         .await(arrived, PATIENCE_MS)
@@ -365,7 +366,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
                     : failedFuture(behind()));
   }
 
-  private CompletableFuture<Object> forward(
+  private CompletableFuture<Decision> forward(
       long markIndex, StoreCommand.Redeem redeem, Tokens.Forwarded to, int crossings) {
     if (to.abroad().isPresent()) {
       var forward =
@@ -391,7 +392,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   }
 
   /** A receipt answers whatever the sender's index or standing (P2). */
-  private CompletableFuture<Object> redeem(
+  private CompletableFuture<Decision> redeem(
       long markIndex, StoreCommand.Redeem redeem, int crossings) {
     Redemption decided = state.tokens.decided(redeem);
     if (decided != null) {

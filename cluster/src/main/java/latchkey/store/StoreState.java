@@ -12,6 +12,7 @@ import latchkey.consensus.StateMachine;
 import latchkey.feed.Mirror;
 import latchkey.feed.Page;
 import latchkey.feed.View;
+import latchkey.model.Decision;
 import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
@@ -160,7 +161,7 @@ final class StoreState implements StateMachine<StoreCommand> {
   }
 
   @Override
-  public Object apply(StoreCommand command) {
+  public Decision apply(StoreCommand command) {
     requireHere(command);
     if (command instanceof StoreCommand.FromServer asked) {
       lines.catchUp(asked.device(), tokens.newestMint());

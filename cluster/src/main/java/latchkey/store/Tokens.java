@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
+import latchkey.model.Decision;
 import latchkey.model.Digest;
 import latchkey.model.Growth;
 import latchkey.model.Layout;
@@ -102,7 +103,8 @@ final class Tokens {
       int shard,
       Growth.Step step,
       long untilMs,
-      @Since(5) Optional<Layout.Shard> abroad) {}
+      @Since(5) Optional<Layout.Shard> abroad)
+      implements Decision {}
 
   /** In place of a name that can no longer be taken to have been free at the mint. */
   private static final long NO_NAME = -1;

@@ -4,6 +4,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
+import latchkey.model.Decision;
 import latchkey.model.Line;
 import latchkey.store.logins.LoginBook;
 import latchkey.wire.FrozenPart;
@@ -73,7 +74,7 @@ final class UpgradingLines extends NamedLines {
   }
 
   @Override
-  public Object apply(StoreCommand command, long newestMint, long nowMs) {
+  public Decision apply(StoreCommand command, long newestMint, long nowMs) {
     switch (command) {
       case StoreCommand.Account it -> it.records().forEach(each -> carryBeside(each.line(), nowMs));
       case StoreCommand.Start it -> carryBeside(it.line(), nowMs);

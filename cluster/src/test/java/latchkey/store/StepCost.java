@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import latchkey.feed.Delta;
+import latchkey.model.Decision;
 import latchkey.model.Device;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
@@ -127,11 +128,11 @@ public final class StepCost {
     }
   }
 
-  private List<Object> apply(List<? extends StoreCommand> entry) {
+  private List<Decision> apply(List<? extends StoreCommand> entry) {
     garbage -= threads.getCurrentThreadAllocatedBytes();
     nanos -= threads.getCurrentThreadCpuTime();
     shard.state.advance(shard.nowMs);
-    List<Object> answers = entry.stream().map(shard.state::apply).toList();
+    List<Decision> answers = entry.stream().map(shard.state::apply).toList();
     nanos += threads.getCurrentThreadCpuTime();
     garbage += threads.getCurrentThreadAllocatedBytes();
     return answers;
@@ -140,7 +141,7 @@ public final class StepCost {
   /** Mints, redemptions and records come in three entries, one after another. */
   private void logInSome() {
     List<StoreCommand.Mint> mints = Stream.generate(this::mint).limit(LOGINS_PER_ENTRY).toList();
-    List<Object> issued = apply(mints);
+    List<Decision> issued = apply(mints);
     var redemptions = new ArrayList<StoreCommand.Redeem>();
     var records = new ArrayList<SessionRecord>();
     for (int at = 0; at < mints.size(); at++) {

@@ -12,6 +12,7 @@ import latchkey.feed.Delta;
 import latchkey.feed.Mirror;
 import latchkey.feed.Page;
 import latchkey.feed.View;
+import latchkey.model.Decision;
 import latchkey.model.Lineage;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -52,7 +53,7 @@ final class TwoShards {
     }
 
     @Override
-    public CompletableFuture<Object> commit(StoreCommand.Inherit inherit) {
+    public CompletableFuture<Decision> commit(StoreCommand.Inherit inherit) {
       byte[] entry = StoreCommand.CODEC.encode(inherit, state.level());
       return completedFuture(state.apply(StoreCommand.CODEC.decode(entry)));
     }

@@ -9,7 +9,8 @@ import latchkey.wire.Codec;
  * @param keySerial the job key that it was traded for, or 0 for an engineer
  * @param epoch the directory index at which it was issued
  */
-public record SignIn(String principal, long serial, long keySerial, long epoch, long expiresAtMs) {
+public record SignIn(String principal, long serial, long keySerial, long epoch, long expiresAtMs)
+    implements Decision {
   private static final Codec<SignIn> CODEC = Codec.of(SignIn.class);
 
   /** These bits of an engineer's serial are those of its enrolment's version. */
