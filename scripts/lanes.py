@@ -45,6 +45,7 @@ NEEDS = {
     "MaintenanceIT": Need(16, 210),
     "OperatorCommandsIT": Need(8, 90),
     "GrowIT": Need(8, 75),
+    "MovingIT": Need(8, 75),
     "UserCommandsIT": Need(8, 75),
     "RestoreIT": Need(8, 160),
     "JdkTlsIT": Need(8, 60),
