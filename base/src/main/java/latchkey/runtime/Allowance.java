@@ -33,13 +33,13 @@ final class Allowance {
   /** A backlog that new work cannot correct is often a stall, and says less of the capacity. */
   private static final double WEIGHT_IF_VERY_LATE = 0.3;
 
-  /** One that comes back as soon as the rate has risen is no stall. */
   /** Half of the 2 s that a command is promised. */
   private static final long NO_BORROWING_MS = 1000;
 
   /** The first estimates of the capacity are low by about this much. */
   private static final double BORROWERS_TIMES_CAPACITY = 1.5;
 
+  /** One that comes back as soon as the rate has risen is no stall. */
   private static final long RELAPSE_WITHIN_MS = 5000;
 
   private static final long SAME_BACKLOG_MS = 1000;
