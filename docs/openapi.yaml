@@ -547,17 +547,16 @@ components:
         dry_run: {type: boolean}
         job: {type: string}
         issuer: {type: string, description: The provider that knows the people by their subjects.}
+        people: {type: array, items: {$ref: "#/components/schemas/Person"}}
         confirm_removals: {type: boolean}
-        people:
-          type: array
-          items:
-            type: object
-            required: [id, groups]
-            properties:
-              id: {type: string, description: It outlasts a rename.}
-              name: {type: string}
-              groups: {type: array, items: {type: string}}
-              subject: {type: string}
+    Person:
+      type: object
+      required: [id, groups]
+      properties:
+        id: {type: string, description: It outlasts a rename.}
+        name: {type: string}
+        groups: {type: array, items: {type: string}}
+        subject: {type: string}
     SignInReply:
       type: object
       required: [credential, id, expires_at]
@@ -765,8 +764,20 @@ components:
         admin_rights: {type: array, items: {type: string, enum: [read, revoke, unlock, invite, inventory, sync]}}
         invite_groups: {type: array, items: {type: string}, description: It may invite engineers who have the grants of these groups.}
         sync_groups: {type: array, items: {type: string}}
-        sso: {type: object, properties: {issuer: {type: string}, subject: {type: string}}}
-        synced: {type: object, properties: {by: {type: string}, id: {type: string}}}
+        sso: {$ref: "#/components/schemas/Identity"}
+        synced: {$ref: "#/components/schemas/Keeper"}
+    Identity:
+      type: object
+      description: Who the engineer is at the provider. An empty one removes it.
+      properties:
+        issuer: {type: string}
+        subject: {type: string}
+    Keeper:
+      type: object
+      description: The job whose sync keeps the engineer. An empty one takes the engineer back.
+      properties:
+        by: {type: string}
+        id: {type: string}
     Key:
       type: object
       required: [id, hash]

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +38,8 @@ final class BrowserSignOn {
   private int port;
 
   String proofFrom(Client client) throws IOException {
-    HttpServer listener = HttpServer.create(new InetSocketAddress("127.0.0.1", port), 0);
+    HttpServer listener =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port), 0);
     // A browser may open a connection in advance, and send nothing on it.
     listener.setExecutor(Thread::startVirtualThread);
     listener.start();

@@ -1,5 +1,7 @@
 package latchkey.cli.ldap;
 
+import static java.util.Objects.requireNonNull;
+
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.ExtendedResult;
 import com.unboundid.ldap.sdk.Filter;
@@ -74,14 +76,14 @@ final class LdapSession implements AutoCloseable {
     request.setControls(new SimplePagedResultsControl(PAGE_SIZE, true));
     while (true) {
       SearchResult page = connection.search(request);
-      for (SearchResultReference reference : page.getSearchReferences()) {
+      for (SearchResultReference reference : requireNonNull(page.getSearchReferences())) {
         String url = reference.getReferralURLs()[0];
         if (!OWN_PARTITION.matcher(url).matches()) {
           throw new LDAPException(
               ResultCode.REFERRAL, "part of " + base + " is on another server, " + url);
         }
       }
-      page.getSearchEntries().forEach(each);
+      requireNonNull(page.getSearchEntries()).forEach(each);
       SimplePagedResultsControl paging = SimplePagedResultsControl.get(page);
       if (paging == null || !paging.moreResultsToReturn()) {
         return;

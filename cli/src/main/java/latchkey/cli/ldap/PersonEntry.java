@@ -1,5 +1,6 @@
 package latchkey.cli.ldap;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.unboundid.ldap.sdk.Attribute;
@@ -81,7 +82,7 @@ record PersonEntry(Entry entry, LdapSyncFile file) {
     if (attribute == null || attribute.size() != 1) {
       return null;
     }
-    byte[] bytes = attribute.getValueByteArray();
+    byte[] bytes = requireNonNull(attribute.getValueByteArray());
     return Names.fold(name).endsWith("guid") && bytes.length == GUID_BYTES
         ? guid(bytes)
         : attribute.getValue();

@@ -69,7 +69,8 @@ final class CallTable {
     /** The status and the code. */
     String expected(Caller caller) {
       if (allowed.contains(caller)) {
-        return "200";
+        // The lab has no provider, and IdentityIT has the rest.
+        return path().startsWith("/v1/sso/") ? "503 no_sso" : "200";
       }
       if (allowed.contains(INVITATION) && caller != Caller.NOBODY) {
         return "401 bad_invitation";
@@ -103,6 +104,8 @@ final class CallTable {
           get("/metrics", ANYONE),
           get("/v1/status", ANYONE),
           new Row("/v1/sign-ins", "{'key': '$KEY'}", ANYONE),
+          new Row("/v1/sso/attempts", "{'redirect_uri': 'http://127.0.0.1:1/callback'}", ANYONE),
+          new Row("/v1/sso/proofs", "{'attempt': 'a', 'response': 'b'}", ANYONE),
           get("/v1/cluster", SIGNED_IN),
           get("/v1/drains?region=west", SIGNED_IN),
           get("/v1/whoami", SIGNED_IN),
@@ -157,6 +160,10 @@ final class CallTable {
               "'principals': [{'name': '$SELF', 'kind': '$KIND', 'admin': true, 'groups': ['operator']}]",
               ADMINS),
           change("'remove': {'grants': ['more']}", ADMINS),
+          change(
+              "'principals': [{'name': 'people', 'kind': 'job', 'admin_rights': ['sync']}]",
+              ADMINS),
+          new Row("/v1/syncs", "{'request_id': '$ID', 'job': 'people', 'people': []}", ADMINS),
           new Row("/v1/reseals", "{'request_id': '$ID'}", ADMINS),
           new Row("/v1/backups", "{}", ADMINS),
           get("/v1/backup-pieces?backup=$BACKUP&piece=0", ADMINS),

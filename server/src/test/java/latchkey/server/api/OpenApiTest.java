@@ -27,6 +27,7 @@ import latchkey.api.ResealRequest;
 import latchkey.api.SignInReply;
 import latchkey.api.SignInRequest;
 import latchkey.api.StatusReply;
+import latchkey.api.SyncRequest;
 import latchkey.api.TokenReply;
 import latchkey.api.TokenRequest;
 import latchkey.api.UpgradeRequest;
@@ -56,6 +57,7 @@ class OpenApiTest {
         MarksRequest.class,
         ChangesRequest.class,
         ResealRequest.class,
+        SyncRequest.class,
         UpgradeRequest.class,
         BackupReply.class,
         ChangeReply.class,
