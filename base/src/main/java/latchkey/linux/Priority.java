@@ -11,7 +11,6 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadFactory;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /** Says which work gets a CPU first when CPUs are short. */
@@ -34,7 +33,6 @@ public final class Priority {
   private static final Path SESSION = Path.of("/proc/self/autogroup");
 
   private static final long BRIEF_SLICE_NS = 300_000;
-  private static final long USUAL_SLICE = 0;
 
   // The size of struct sched_attr, and the places of its fields.
   private static final int ATTR_BYTES = 48;
@@ -50,28 +48,16 @@ public final class Priority {
    * when it wakes, though no larger share of it. This needs no privilege.
    */
   public static void runBriefly() {
-    setSlice(new Linux(), 0, BRIEF_SLICE_NS);
-  }
-
-  /**
-   * The same for this process's threads and those that they start, apart from the compilers and the
-   * {@linkplain #lowered lowered} ones.
-   */
-  public static void runAllBriefly() {
     var linux = new Linux();
-    forThreads(name -> !name.contains("Compiler"), id -> setSlice(linux, id, BRIEF_SLICE_NS));
-  }
-
-  private static void setSlice(Linux linux, long thread, long nanos) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attr = arena.allocate(ATTR_BYTES, Long.BYTES);
       attr.set(JAVA_INT, 0, ATTR_BYTES);
       attr.set(JAVA_LONG, ATTR_FLAGS, SCHED_FLAG_KEEP_POLICY);
-      attr.set(JAVA_LONG, ATTR_RUNTIME, nanos);
-      int own = linux.call(Call.GETPRIORITY, PRIO_PROCESS, thread, 0);
+      attr.set(JAVA_LONG, ATTR_RUNTIME, BRIEF_SLICE_NS);
+      int own = linux.call(Call.GETPRIORITY, PRIO_PROCESS, 0, 0);
       if (own > 0) {
         attr.set(JAVA_INT, ATTR_NICE, NICE_BASE - own);
-        linux.call(Call.SCHED_SETATTR, thread, attr.address(), 0);
+        linux.call(Call.SCHED_SETATTR, 0, attr.address(), 0);
       }
     }
   }
@@ -171,14 +157,10 @@ public final class Priority {
   /** For the threads that exist now. One that cannot be changed keeps its share. */
   private static void setNice(Predicate<String> threadName, int nice) {
     var linux = new Linux();
-    forThreads(threadName, id -> linux.call(Call.SETPRIORITY, PRIO_PROCESS, id, nice));
-  }
-
-  private static void forThreads(Predicate<String> threadName, LongConsumer action) {
     for (File thread : requireNonNullElse(new File("/proc/self/task").listFiles(), new File[0])) {
       try {
         if (threadName.test(Files.readString(thread.toPath().resolve("comm")))) {
-          action.accept(Long.parseLong(thread.getName()));
+          linux.call(Call.SETPRIORITY, PRIO_PROCESS, Long.parseLong(thread.getName()), nice);
         }
       } catch (IOException _) {
         // It has just ended.
@@ -189,7 +171,6 @@ public final class Priority {
   /** Where that is forbidden, the thread just runs as the others do. */
   private static void lower() {
     var linux = new Linux();
-    setSlice(linux, 0, USUAL_SLICE);
     int own = linux.call(Call.GETPRIORITY, PRIO_PROCESS, 0, 0);
     if (own > 0) {
       linux.call(Call.SETPRIORITY, PRIO_PROCESS, 0, NICE_BASE - own + STEPS);

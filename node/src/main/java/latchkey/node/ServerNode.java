@@ -273,14 +273,6 @@ public final class ServerNode {
         node.resolve(config.radius()),
         config.radiusAccounting().map(node::resolve).orElse(null),
         isBalancer,
-        options.threads() > 0 ? options.threads() : deviceThreads());
-  }
-
-  /**
-   * Two thirds of a large server's work is theirs. More would each sleep more often, which costs
-   * CPU, and in an overload they would leave none for logins, records and the compiler.
-   */
-  private static int deviceThreads() {
-    return Math.clamp(CPUS * 2L / 3, Math.min(CPUS, 4), MOST_DEVICE_THREADS);
+        options.threads() > 0 ? options.threads() : Math.min(CPUS, MOST_DEVICE_THREADS));
   }
 }
