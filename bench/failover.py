@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Measures how long logins stall when a shard's leader is killed, and when it falls silent.
 
-It uses the lab and the load of peak.py. A stall is the longest wait of any mint or redemption from the
-fault until 3 s after it. Every answer is checked. The last line printed is JSON.
+It uses the lab and the load of peak.py. A stall is the longest wait of any mint or redemption from
+the fault until 3 s after it. Every answer is checked. The last line printed is JSON.
 """
 
 import argparse

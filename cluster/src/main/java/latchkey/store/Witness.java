@@ -110,7 +110,7 @@ final class Witness {
       pollers.heard(caller.id());
     }
     strain.heard(caller, poll.strain(), poll.standing().serves(), arrivedAtMs);
-    boolean behind = poll.markIndex() < state.mirror.index() || lacksNotices(poll);
+    boolean behind = poll.markIndex() < state.mirror.index() || lacksNotices(caller, poll);
     boolean eager =
         !poll.patient() && rounds.leaseEndMs() - arrivedAtMs > Follower.COMFORTABLE_LEASE_MS;
     long seen = newsCount();
@@ -145,7 +145,7 @@ final class Witness {
                     state.deposits.oldestWaitMs(replica.nowMs()),
                     notes.containsKey(caller.id()),
                     state.outages.lastEntryMs(),
-                    lacksNotices(poll)
+                    lacksNotices(caller, poll)
                         ? Optional.of(state.mirror.outlook().after(poll.known()))
                         : Optional.empty()));
   }
@@ -185,8 +185,10 @@ final class Witness {
                 < RegionReport.Server.SILENT_MS);
   }
 
-  private boolean lacksNotices(StoreRequest.Poll poll) {
-    return !state.mirror.outlook().isEmpty()
+  /** Other shards need none, since servers give them the marks that a read needs. */
+  private boolean lacksNotices(Identity caller, StoreRequest.Poll poll) {
+    return caller.kind() == Identity.Kind.SERVER
+        && !state.mirror.outlook().isEmpty()
         && poll.known() != 0
         && poll.known() < state.mirror.known();
   }

@@ -2,6 +2,7 @@ package latchkey.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,12 +17,18 @@ class LeaderSearchTest implements LeaderSearch.Client {
   private static final MemberStatus FOLLOWER =
       new MemberStatus(false, 1, 0, Optional.empty(), 0, 0, Optional.empty(), "", Optional.empty());
 
+  private static final MemberStatus LEADER =
+      new MemberStatus(true, 2, 0, Optional.empty(), 0, 0, Optional.empty(), "", Optional.empty());
+
   private final Scheduler scheduler = new Scheduler(1);
   private final Loop loop =
       new Network(scheduler, 80)
           .add(new Identity("west-server-0", Identity.Kind.SERVER, "west"), 0)
           .startProcess();
   private final LeaderSearch search = new LeaderSearch(loop, List.of("member"), this);
+  private final List<Long> foundAtMs = new ArrayList<>();
+  private final CompletableFuture<MemberStatus> lead = new CompletableFuture<>();
+  private MemberStatus status = FOLLOWER;
   private long answerMs;
   private int questions;
 
@@ -41,26 +48,43 @@ class LeaderSearchTest implements LeaderSearch.Client {
     assertThat(questionsInThreeSeconds(50)).isGreaterThan(35);
   }
 
+  @Test
+  void aNewLeaderIsFoundAtOnceThoughItsAnswersHadBecomeSlow() {
+    status = LEADER;
+    loop.execute(search::search);
+    scheduler.runFor(100);
+    status = FOLLOWER;
+    answerMs = 50;
+    loop.every(LeaderSearch.PERIOD_MS, search::search);
+    long electedAtMs = loop.monotonicMs() + 150;
+    loop.schedule(150, () -> lead.complete(LEADER));
+
+    scheduler.runFor(160);
+
+    assertThat(foundAtMs).hasSize(2).endsWith(electedAtMs);
+  }
+
   private int questionsInThreeSeconds(long answeredInMs) {
     answerMs = answeredInMs;
     questions = 0;
     scheduler.runFor(3000);
+    assertThat(foundAtMs).isEmpty();
     return questions;
   }
 
   @Override
   public CompletableFuture<MemberStatus> describe(Route route) {
     questions += route.relayed() ? 0 : 1;
-    return loop.after(answerMs).thenApply(_ -> FOLLOWER);
+    return loop.after(answerMs).thenApply(_ -> status);
   }
 
   @Override
   public CompletableFuture<MemberStatus> awaitLead(Route route) {
-    return new CompletableFuture<>();
+    return lead;
   }
 
   @Override
   public void found(Route route, boolean lastIsSound) {
-    throw new AssertionError("nobody leads");
+    foundAtMs.add(loop.monotonicMs());
   }
 }
