@@ -68,7 +68,7 @@ final class ServerWatch {
     int region = server.region().number();
     long nowMs = world.scheduler().nowMs();
     Supplier<String> state = () -> "%s is %s at %d ms".formatted(server, status, nowMs);
-    if (status.markIndex() < dueIndex[region]) {
+    if (server.knownIndex() < dueIndex[region]) {
       tally.check(
           P6_NO_LEASE_WITHOUT_THE_DUE_MARKS,
           !serves,

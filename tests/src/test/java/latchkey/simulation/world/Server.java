@@ -59,6 +59,7 @@ public final class Server extends Node {
   private final SimulatedAudit audit = new SimulatedAudit();
   private Consumer<Server> afterEachStep = _ -> {};
   private Broker broker;
+  private Mirror mirror;
   private Clients tacacs;
   private long runs;
 
@@ -72,7 +73,7 @@ public final class Server extends Node {
     Executor otherThread = task -> around.loop().schedule(world.scheduler().between(1, 50), task);
     var seal = new Seal(Population.KEYRING, "simulation", region().label());
     var keeper = new Snapshots(snapshots, seal, new PrometheusRegistry());
-    var mirror = Mirror.ofServer();
+    mirror = Mirror.ofServer();
     mirror.jumpTo(keeper.restore());
     mirror.listen(
         new Mirror.Listener() {
@@ -179,6 +180,11 @@ public final class Server extends Node {
 
   public Intake intake() {
     return broker.intake();
+  }
+
+  /** It has every mark up to this index, in its view or ahead of it. */
+  public long knownIndex() {
+    return mirror.known();
   }
 
   public View view() {
