@@ -134,12 +134,14 @@ public final class SignIns {
       throw new Refused(Refusal.BAD_CREDENTIALS);
     }
     long expiresAtMs = core.lease.timeMs() + core.settings.signInLifetime().toMillis();
+    // A revocation that came ahead is older than this sign-in.
+    long epoch = Math.max(view.index(), ahead.newestOnSignIns(account.principal().name()));
     var signIn =
         new SignIn(
             account.principal().name(),
             core.around.random().nextLong(),
             key.subject().serial(),
-            view.index(),
+            epoch,
             expiresAtMs);
     Refusal refusal = view.marks().against(signIn);
     refusal = refusal != null ? refusal : ahead.against(signIn);

@@ -152,6 +152,7 @@ class MarksAheadTest {
 
     assertThat(revoked.run(COMMAND)).isEqualTo(REVOKED);
     assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+    assertThat(west.logIn(BACKUP, ROUTER).run(COMMAND)).isEqualTo(PERMITTED);
     assertStillBehind();
   }
 
