@@ -16,6 +16,7 @@ import latchkey.model.Layout;
  */
 final class RegionStrain {
   private static final long MEMORY_MS = 1500;
+  private static final long PROMPT_POLL_MS = 600;
   private static final long RATE_OVER_MS = 200;
   private static final int FAIR_PART_ONE_IN = 4;
   private static final double MOST_SHARES = 1.25;
@@ -35,9 +36,19 @@ final class RegionStrain {
     boolean failsToKeepUp;
     long backlogMs;
     long heardAtMs = Long.MIN_VALUE / 2;
+    long pausedAtMs = Long.MIN_VALUE / 2;
     long permits;
     long countedAtMs = Long.MIN_VALUE / 2;
     long permitsPerS;
+
+    /** One that is starved but idle has no backlog, and shows it only in the gaps between polls. */
+    boolean isWell(long nowMs) {
+      return serving
+          && backlogMs == 0
+          && !failsToKeepUp
+          && nowMs - heardAtMs <= PROMPT_POLL_MS
+          && nowMs - pausedAtMs >= MEMORY_MS;
+    }
   }
 
   private final Map<String, Reporter> reporters = new HashMap<>();
@@ -58,6 +69,9 @@ final class RegionStrain {
       reporter.permitsPerS = Math.max(0, more) * 1000 / (nowMs - reporter.countedAtMs);
       reporter.permits = strain.permits();
       reporter.countedAtMs = nowMs;
+    }
+    if (nowMs - reporter.heardAtMs > PROMPT_POLL_MS) {
+      reporter.pausedAtMs = nowMs;
     }
     reporter.heardAtMs = nowMs;
     lateAtMs = strain.backlogMs() > 0 ? nowMs : lateAtMs;
@@ -96,7 +110,7 @@ final class RegionStrain {
     int lead = 0;
     for (Reporter other : reporters.values()) {
       if (other != asker && other.server && nowMs - other.heardAtMs <= MEMORY_MS) {
-        lead += other.serving && other.backlogMs == 0 && !other.failsToKeepUp ? 1 : -1;
+        lead += other.isWell(nowMs) ? 1 : -1;
       }
     }
     return lead > 0;

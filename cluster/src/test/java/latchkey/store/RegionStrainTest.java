@@ -41,18 +41,20 @@ class RegionStrainTest {
 
   @Test
   void aServerThatFailsToKeepUpHasNoShareOnlyWhileItsNeighbourIsWell() {
-    var region = new RegionStrain();
-    region.heard(server(0), new Strain(0, 0, true), false, 0);
-    region.heard(member("west-store-1-0"), new Strain(0, 0), true, 0);
-    assertThat(region.isOverShare(server(0), 0)).as("alone").isFalse();
+    assertThat(sendsOnTo(server(1), 0, true, 250)).as("well").isTrue();
+    assertThat(sendsOnTo(member("west-store-1-0"), 0, true, 250)).as("no server").isFalse();
+    assertThat(sendsOnTo(server(1), 0, false, 250)).as("starting").isFalse();
+    assertThat(sendsOnTo(server(1), 300, true, 250)).as("late").isFalse();
+    assertThat(sendsOnTo(server(1), 0, true, 1000)).as("idle, but starved").isFalse();
+  }
 
-    region.heard(server(1), new Strain(0, 0), false, 0);
-    assertThat(region.isOverShare(server(0), 0)).as("starting").isFalse();
-    region.heard(server(1), new Strain(300, 0), true, 0);
-    assertThat(region.isOverShare(server(0), 0)).as("late").isFalse();
-    region.heard(server(1), new Strain(0, 0), true, 0);
-    assertThat(region.isOverShare(server(0), 0)).as("well").isTrue();
-    assertThat(region.isOverShare(server(0), 2000)).as("silent").isFalse();
+  private static boolean sendsOnTo(Identity other, long backlogMs, boolean serving, long pollMs) {
+    var region = new RegionStrain();
+    for (long nowMs = 0; nowMs <= 3000; nowMs += pollMs) {
+      region.heard(other, new Strain(backlogMs, 0), serving, nowMs);
+    }
+    region.heard(server(0), new Strain(0, 0, true), false, 3000);
+    return region.isOverShare(server(0), 3000);
   }
 
   private static Identity member(String id) {
