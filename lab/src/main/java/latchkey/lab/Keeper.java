@@ -1,6 +1,7 @@
 package latchkey.lab;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -47,7 +48,15 @@ public final class Keeper {
     var limits = new HashMap<String, Thread>();
     long enforced = -1;
     while (plan.owner() == null || !plan.owner().hasSurelyEnded()) {
-      CutBoard.Wish wish = board.wish();
+      CutBoard.Wish wish;
+      try {
+        wish = board.wish();
+      } catch (UncheckedIOException e) {
+        // Out of descriptors, most likely. To end now would cut every region off.
+        System.err.println("Cannot read the cuts: " + e.getMessage());
+        Patience.sleep(Duration.ofSeconds(1));
+        continue;
+      }
       if (wish.number() != enforced) {
         plan = Plan.read(folder); // A lab that has grown posts its wish again.
         for (int port : plan.guardPorts()) {
