@@ -17,6 +17,11 @@ interface Bypass {
    */
   boolean isSlowToOpen();
 
+  /** Whether that is so beside a way that is seldom used, too. */
+  default boolean isWorthKeepingIdle() {
+    return true;
+  }
+
   CompletableFuture<byte[]> call(
       String through, String target, Lane lane, byte[] call, long timeoutMs);
 }

@@ -177,7 +177,9 @@ public final class Detours implements Link {
         countedSinceMs = loop.monotonicMs();
         answers = 0;
       }
-      boolean due = ++answers == ANSWERS_OF_A_BUSY_WAY || loop.monotonicMs() >= readyAgainAtMs;
+      boolean due =
+          ++answers == ANSWERS_OF_A_BUSY_WAY
+              || (loop.monotonicMs() >= readyAgainAtMs && bypass.isWorthKeepingIdle());
       if (due && bypass.isSlowToOpen()) {
         readyAgainAtMs = loop.monotonicMs() + IDLE_READY_PERIOD_MS;
         bypass.toTry(target, 0).forEach(this::describe);

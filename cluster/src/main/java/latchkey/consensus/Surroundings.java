@@ -46,7 +46,13 @@ public record Surroundings(
 
   /** Calls to other regions' stores may then take {@link Detours}, while that is worth trying. */
   public Surroundings withDetoursThroughTheThirdRegion(BooleanSupplier worthTrying) {
-    return on(loop, new Detours(this, new ThroughTheThirdRegion(this, worthTrying)));
+    return withDetoursThroughTheThirdRegion(worthTrying, () -> false);
+  }
+
+  /** The same for a server, which may be one of hundreds. */
+  public Surroundings withDetoursThroughTheThirdRegion(
+      BooleanSupplier worthTrying, BooleanSupplier oneOfACrowd) {
+    return on(loop, new Detours(this, new ThroughTheThirdRegion(this, worthTrying, oneOfACrowd)));
   }
 
   /** For a part of the same process that has a loop and a link of its own. */

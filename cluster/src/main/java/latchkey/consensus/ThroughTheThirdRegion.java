@@ -18,9 +18,12 @@ import latchkey.wire.Feature;
 final class ThroughTheThirdRegion implements Bypass {
   private final Surroundings around;
   private final BooleanSupplier worthTrying;
+  private final BooleanSupplier oneOfACrowd;
   private final Map<String, List<String>> carriers = new HashMap<>();
 
-  ThroughTheThirdRegion(Surroundings around, BooleanSupplier worthTrying) {
+  ThroughTheThirdRegion(
+      Surroundings around, BooleanSupplier worthTrying, BooleanSupplier oneOfACrowd) {
+    this.oneOfACrowd = oneOfACrowd;
     this.around = around;
     this.worthTrying = worthTrying;
   }
@@ -44,6 +47,12 @@ final class ThroughTheThirdRegion implements Bypass {
   @Override
   public boolean isSlowToOpen() {
     return true;
+  }
+
+  /** Hundreds of servers would hold thousands of tunnels, and open them all at once after a cut. */
+  @Override
+  public boolean isWorthKeepingIdle() {
+    return !oneOfACrowd.getAsBoolean();
   }
 
   @Override

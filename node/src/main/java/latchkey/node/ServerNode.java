@@ -124,6 +124,9 @@ public final class ServerNode {
     var audit = new CountingAudit(log.writer, metrics);
     Broker broker =
         Broker.start(node.around, keyring, audit, restoreMirror(), hashing(), () -> portsOpen);
+    if (CROWDED) {
+      broker.joinACrowd();
+    }
     log.start(broker::view, broker::timeMs, () -> broker.status().standing().serves());
     var apiTls = new ServerTls(node.config.keys().api());
     node.files.add(

@@ -138,6 +138,13 @@ public final class Broker {
     return logins;
   }
 
+  /**
+   * For one of hundreds of servers. It then turns to other regions seldom, and at its own times.
+   */
+  public void joinACrowd() {
+    core.oneOfACrowd = true;
+  }
+
   public Authorizer authorizer() {
     return authorizer;
   }

@@ -64,9 +64,12 @@ final class Core {
   final Turns turns;
   final Pressure pressure;
 
+  /** See {@link Broker#joinACrowd}. */
+  volatile boolean oneOfACrowd;
+
   Core(
       Surroundings direct, Keyring keyring, Audit audit, Mirror mirror, BooleanSupplier portsOpen) {
-    around = direct.withDetoursThroughTheThirdRegion(this::reachesAnotherRegion);
+    around = direct.withDetoursThroughTheThirdRegion(this::reachesAnotherRegion, () -> oneOfACrowd);
     this.loop = around.loop();
     this.settings = around.settings();
     this.keyring = keyring;

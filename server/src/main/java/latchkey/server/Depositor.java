@@ -42,6 +42,8 @@ final class Depositor {
 
   private static final long FIRST_FROM_AFAR_MS = 2000;
 
+  private static final long CROWDS_SPREAD_MS = 600_000;
+
   private static final long STUCK_MS = 1000;
   private static final long WARY_MS = 5000;
   private static final long TIMEOUT_MS = 3000;
@@ -64,6 +66,7 @@ final class Depositor {
   private boolean correcting;
   private Loop.Timer ask = () -> {};
   private boolean isDue;
+  private boolean hasWaited;
 
   // These are guarded by this object's lock.
   private LongStream.Builder kept = LongStream.builder();
@@ -102,13 +105,20 @@ final class Depositor {
   private void askLater() {
     ask.cancel();
     isDue = false;
-    ask = core.loop.schedule(near ? ASK_MS : FROM_AFAR_MS, this::askNow);
+    ask = core.loop.schedule(near ? ASK_MS : gapFromAfarMs(), this::askNow);
+  }
+
+  private long gapFromAfarMs() {
+    return FROM_AFAR_MS + (core.oneOfACrowd ? core.around.random().nextLong(CROWDS_SPREAD_MS) : 0);
   }
 
   /** Other servers, which are not cut off, can look after another region's shard. */
   private void askNow() {
     askLater();
-    isDue = near || core.lease.standing() == Standing.CURRENT;
+    // The first timer was set before the server knew of its crowd.
+    boolean tooSoon = core.oneOfACrowd && !hasWaited;
+    hasWaited = true;
+    isDue = near || (core.lease.standing() == Standing.CURRENT && !tooSoon);
     settle();
   }
 

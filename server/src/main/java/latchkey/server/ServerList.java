@@ -21,6 +21,9 @@ import latchkey.wire.Feature;
 public final class ServerList {
   private static final long RETRY_MS = 5000;
 
+  /** A crowd would otherwise dial the whole directory just as its region catches up. */
+  private static final long AFTER_A_HEAL_MS = 30_000;
+
   /** A record that is this near the end of its retention may be gone, by another region's clock. */
   private static final long RETENTION_SLACK_MS = 60_000;
 
@@ -32,6 +35,7 @@ public final class ServerList {
   private long startedMs;
 
   private long dueAtMs = Long.MIN_VALUE;
+  private long quietUntilMs = Long.MIN_VALUE;
   private boolean toldOfARecord;
 
   ServerList(Core core) {
@@ -57,9 +61,13 @@ public final class ServerList {
   /** Call it on the loop, at each renewal of the lease. */
   void renewed() {
     long nowMs = core.loop.monotonicMs();
+    if (core.oneOfACrowd && core.lease.standing() == Standing.CUT) {
+      quietUntilMs = nowMs + core.around.random().nextLong(AFTER_A_HEAL_MS / 6, AFTER_A_HEAL_MS);
+    }
     Extent batch = lastKept.get();
     boolean due = nowMs >= dueAtMs || (!toldOfARecord && !batch.ranges().isEmpty());
     if (due
+        && nowMs >= quietUntilMs
         && core.lease.standing() == Standing.CURRENT
         && Feature.SERVER_REGISTER.isOnAt(core.mirror.level())) {
       startedMs = startedMs != 0 ? startedMs : core.lease.timeMs() - (nowMs - startedAtMs);

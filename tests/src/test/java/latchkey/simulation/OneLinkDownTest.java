@@ -116,6 +116,25 @@ class OneLinkDownTest {
     assertEastServes(world, shell);
   }
 
+  @InWorlds
+  void anIdleServerOfACrowdOpensNoTunnelAfterAHeal(long seed) {
+    World world = farApart(seed);
+    var crowded = world.region(WEST).server();
+    var ordinary = world.region(EAST).server();
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(5));
+    crowded.kill();
+    crowded.start();
+    world.runFor(ofSeconds(5));
+    crowded.broker().joinACrowd();
+
+    world.heal();
+    world.runFor(ofSeconds(80));
+
+    assertThat(world.network().tunnelsOf(crowded.process())).isZero();
+    assertThat(world.network().tunnelsOf(ordinary.process())).isPositive();
+  }
+
   /** With round trips of 240 ms, and seven of them to open a tunnel. */
   private static World farApart(long seed) {
     var world = World.threeRegions(seed);

@@ -114,6 +114,11 @@ public final class Network {
             - scheduler.nowMs();
   }
 
+  /** Counts only while tunnels take time to open. */
+  public long tunnelsOf(SimulatedProcess caller) {
+    return tunnelsOpenAtMs.keySet().stream().filter(it -> it.getFirst().equals(caller)).count();
+  }
+
   public boolean isOpen(int from, int to) {
     return paths[from][to].cuts == 0;
   }
