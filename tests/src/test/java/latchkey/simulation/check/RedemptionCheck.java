@@ -14,6 +14,7 @@ import latchkey.simulation.Tally;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Login;
+import latchkey.simulation.world.Outcome;
 import latchkey.store.Redemption;
 
 /** P1, P2, and the reason for each redemption's answer. */
@@ -24,13 +25,23 @@ record RedemptionCheck(
 
   void checkHistory() {
     for (Login login : history.logins) {
-      login.copies.forEach(copy -> judge.served(copy, login));
+      login.copies.forEach(copy -> checkServed(copy, login));
       var first = login.firstDecided();
       if (first != null) {
         checkSingleUse(login, first);
         checkCopies(login, first);
         checkDecision(login, first);
       }
+    }
+  }
+
+  /** A receipt stays where its token was spent, and a lost region hands no token over. */
+  private void checkServed(Attempt<?> copy, Login login) {
+    Span since = judge.views(login.mint().attempt()).through(judge.views(copy));
+    if (judge.homes().of(login.mint().holder(), since).size() == 1) {
+      judge.served(copy, login);
+    } else if (copy.outcome() != Outcome.UNKNOWN_BOX) {
+      judge.servedInPeace(copy, login);
     }
   }
 

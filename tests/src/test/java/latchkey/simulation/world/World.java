@@ -174,7 +174,8 @@ public final class World {
             .map(Server::view)
             .sorted(Comparator.comparingLong(View::index).reversed())
             .map(View::growths)
-            .reduce(Growths.NONE, Growths::with));
+            .reduce(Growths::with)
+            .orElseThrow());
   }
 
   public int mostShardsIn(Region region) {
