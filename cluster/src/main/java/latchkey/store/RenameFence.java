@@ -7,12 +7,13 @@ import java.util.function.Function;
 import latchkey.consensus.Done;
 import latchkey.consensus.Replica;
 import latchkey.consensus.Surroundings;
+import latchkey.model.Drains;
 import latchkey.model.Layout;
 import latchkey.model.Line;
 
 /**
- * Holds a login back until no other shard of the region can still let a revoked shell onto its
- * port, under the box's former record. One round of questions covers every edit so far.
+ * Holds a login back until no other shard can still let a revoked shell onto its port, under the
+ * box's former record. One round of questions covers every edit so far.
  */
 record RenameFence(
     Surroundings around,
@@ -27,9 +28,17 @@ record RenameFence(
     long index = state.mirror.index();
     return CompletableFuture.allOf(
             around.layout().shards().stream()
-                .filter(it -> it.region() == shard.region() && !it.isWitness() && !it.equals(shard))
+                .filter(this::mayLag)
                 .map(it -> shards.apply(it).reach(index))
                 .toArray(CompletableFuture<?>[]::new))
         .thenCompose(_ -> replica.submit(new StoreCommand.Fenced(index)));
+  }
+
+  /** While a drain moves devices, a box's two names may be in two regions. */
+  private boolean mayLag(Layout.Shard other) {
+    Drains drains = around.layout().drains();
+    return other.region() == shard.region()
+        ? !other.isWitness() && !other.equals(shard)
+        : drains.isBusy(shard.region()) && drains.isBusy(other.region());
   }
 }

@@ -279,7 +279,7 @@ final class StoreState implements StateMachine<StoreCommand> {
 
   /** See {@link RenameFence}. */
   boolean needsAFence(Line line) {
-    return transfers.hasASiblingThatMayLag()
+    return (transfers.hasASiblingThatMayLag() || mirror.view().drains().isBusy(home.region()))
         && mirror.view().names().neededByOtherShards(line) > fencedAt;
   }
 

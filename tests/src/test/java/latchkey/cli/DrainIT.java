@@ -24,9 +24,9 @@ class DrainIT {
   void aRegionIsDrainedAndSwitchedOffPastTheCeilingAtNoCost() throws Exception {
     JsonNode report = drill("drain.json", "staleness_ceiling=15s");
 
-    assertThat(report.get("denials").propertyNames()).isNotEmpty();
-    assertThat(report.at("/denials/fault").asLong(0)).isZero();
-    assertThat(report.at("/denials/ceiling").asLong(0)).isZero();
+    assertThat(report.get("explained_denials").propertyNames()).isNotEmpty();
+    assertThat(report.at("/explained_denials/fault").asLong(0)).isZero();
+    assertThat(report.at("/explained_denials/ceiling").asLong(0)).isZero();
     assertThat(report.at("/operations/mint/max_ms").asDouble()).isBetween(0.1, 2000.0);
     assertThat(report.at("/operations/redeem/max_ms").asDouble()).isBetween(0.1, 2000.0);
   }

@@ -18,12 +18,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import latchkey.model.Device;
 import latchkey.model.Drain;
+import latchkey.model.Edit;
+import latchkey.model.Platform;
+import latchkey.model.Prefix;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Drainage;
 import latchkey.simulation.world.Listing;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
+import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
@@ -117,6 +123,48 @@ class DrainTest {
     assertThat(west.run(stolen, COMMAND)).isEqualTo(NO_LOGIN);
     move(WEST, WEST);
     assertThat(west.run(stolen, COMMAND)).isEqualTo(REVOKED);
+  }
+
+  /** The box's new name has moved already, and the cut region still serves its old one. */
+  @InWorlds
+  void norDoesOneUnderAFormerNameWhileDevicesMove(long seed) {
+    begin(World.threeRegions(seed));
+    List<Device> many =
+        IntStream.range(1, 250)
+            .mapToObj(
+                it ->
+                    Population.device(
+                        "edge-" + it, Prefix.parse("10.9.0." + it), WEST, Platform.IOS))
+            .toList();
+    assertThat(west.apply(many.stream().map(Edit.PutDevice::new).toArray(Edit[]::new)))
+        .isEqualTo(SAVED);
+    var thief = west.signIn(BACKUP);
+    assertThat(admin().order(WEST, EAST, false).awaitYes()).isEmpty();
+    world.runUntil(() -> admin().moving().done() > 0);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(10));
+    Drain drain = admin().moving();
+    Device old =
+        many.stream()
+            .filter(it -> drain.stepOf(it.name(), world.layout()) > drain.begun())
+            .findFirst()
+            .orElseThrow();
+    String name =
+        IntStream.range(0, 1000)
+            .mapToObj(it -> "core-" + it)
+            .filter(it -> drain.stepOf(it, world.layout()) == 0)
+            .findFirst()
+            .orElseThrow();
+    Device renamed = Population.device(name, old.prefix(), WEST, Platform.IOS);
+    assertThat(east.revoke(thief.signIn().subject())).isEqualTo(SAVED);
+    assertThat(east.apply(new Edit.RemoveDevice(old.name()), new Edit.PutDevice(renamed)))
+        .isEqualTo(SAVED);
+    world.runFor(ofSeconds(1));
+    east.redeem(east.connect(east.signIn(BACKUP), renamed, "tty0"));
+
+    Shell stolen = west.open(west.connect(thief, old, "tty0"));
+
+    assertThat(east.run(stolen, COMMAND)).isEqualTo(NO_LOGIN);
   }
 
   @InWorlds

@@ -159,7 +159,8 @@ final class NameCheck {
    */
   private boolean mayHaveEnded(Login login, Attempt<?> lookUp) {
     long byMs = lookUp.endedMs();
-    if (judge.revocations().mayKill(login.mint(), byMs)) {
+    if (judge.revocations().mayKill(login.mint(), byMs)
+        || judge.losesItsHome(login.mint(), lookUp)) {
       return true;
     }
     if (login.decidedMs() <= lookUp.beganMs() && login.firstDecided().outcome().isYes()) {

@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.simulation.log.Group;
 import latchkey.simulation.world.Box;
+import latchkey.simulation.world.History;
 import latchkey.simulation.world.Login;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Region;
@@ -37,8 +38,17 @@ record Outages(Judge judge) {
   boolean mayLose(Login login, long byMs) {
     return judge.world().history().losses.stream()
         .filter(loss -> login.firstSentMs() <= loss.atMs() && loss.atMs() <= byMs)
-        .filter(loss -> login.decidedMs() >= loss.backupMs())
+        .filter(loss -> login.decidedMs() >= loss.backupMs() || mayHaveArrived(login, loss))
         .anyMatch(loss -> homesOf(login).anyMatch(loss.shard()::equals));
+  }
+
+  /** Whether a drain may have brought the login to its shard after the backup. */
+  private boolean mayHaveArrived(Login login, History.Loss loss) {
+    var between =
+        new Span(
+            judge.truth().newestIndex(loss.backupMs() - SLACK_MS),
+            judge.truth().newestIndex(loss.atMs()));
+    return judge.homes().of(login.mint().holder(), between).size() > 1;
   }
 
   private Stream<Group> homesOf(Login login) {
