@@ -213,7 +213,7 @@ paths:
           description: The region has those shards, unless waiting_for says what is in the way.
           content: {application/json: {schema: {$ref: "#/components/schemas/GrowthReply"}}}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/drains:
+  /v1/homes:
     get:
       operationId: drainOf
       summary: Where a region's devices have their home, and how far they have moved. For any sign-in.
@@ -224,6 +224,7 @@ paths:
           description: As far as this server knows.
           content: {application/json: {schema: {$ref: "#/components/schemas/DrainReply"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/drains:
     post:
       operationId: drain
       summary: Give a region's devices another home, or take them back. It may be repeated. For admins.

@@ -344,7 +344,7 @@ public final class Client {
   /** Where a region's devices have their home, and how far they have moved. */
   public CompletableFuture<DrainReply> drainOf(String credential, String region) {
     return call(
-        get("/v1/drains?region=" + URLEncoder.encode(region, UTF_8), credential), DrainReply.class);
+        get("/v1/homes?region=" + URLEncoder.encode(region, UTF_8), credential), DrainReply.class);
   }
 
   private Request get(String path, @Nullable String credential) {

@@ -19,7 +19,7 @@ import latchkey.server.api.http.Reply;
 record DrainEndpoints(Broker broker) {
   List<Endpoint> all() {
     return List.of(
-        Endpoint.get("/v1/drains", this::read),
+        Endpoint.get("/v1/homes", this::read),
         Endpoint.post(
             "/v1/drains",
             call -> {

@@ -121,8 +121,8 @@ class ApiIT {
     assertThat(call(200, "/v1/growths", admin, growth.formatted(shard)).get("shards").asInt())
         .isOne();
     call(200, "/v1/drains", admin, "{'region': 'west', 'to': 'west'}");
-    call(200, "/v1/drains?region=west", admin, null);
-    call(400, "/v1/drains", admin, null);
+    call(200, "/v1/homes?region=west", admin, null);
+    call(400, "/v1/homes", admin, null);
     call(400, "/v1/drains", admin, "{'region': 'west'}");
     call(400, "/v1/drains", admin, "{'region': 'west', 'to': 'north'}");
     call(400, "/v1/drains", admin, "{'region': 'west', 'to': 'west', 'lost': true}");
