@@ -256,7 +256,7 @@ public final class Logins {
             core.mirror.index(),
             () -> redeem,
             Redemption.class,
-            Turns.Rank.REDEMPTION.ordinal(),
+            Turns.Rank.REDEMPTION.place(),
             deadlineMs);
     return core.turns.call(
         Turns.Rank.REDEMPTION,

@@ -205,7 +205,7 @@ public final class Mints {
                   view.index(),
                   () -> attemptAt(home, depositor.recordOf("mint", record)),
                   Issued.class,
-                  Turns.Rank.MINT.ordinal(),
+                  Turns.Rank.MINT.place(),
                   deadlineMs);
       return core.turns
           .call(Turns.Rank.MINT, decision)

@@ -25,7 +25,13 @@ final class Turns {
     EXEC,
     SHELL_RECORD,
     REDEMPTION,
-    MINT
+    MINT;
+
+    /** Its place in this order, by which a new leader gets the waiting calls too. */
+    @SuppressWarnings("EnumOrdinal")
+    int place() {
+      return ordinal();
+    }
   }
 
   private record Waiting(Runnable work, long cameAtMs) {}
