@@ -183,7 +183,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
         ("feed/NameRules", "marks.newestOnTokensBeside(token),", "0,")
     ],
     "any-sign-in-name-takes-a-token": [
-        ("feed/NameRules", "token.namesItsSignIn() && name.equals(signInName(token))", "true")
+        ("feed/NameRules", "? token.namesItsSignIn() &&", "? true ||")
     ],
     "a-mark-retires-other-sign-ins": [
         (

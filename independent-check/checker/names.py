@@ -62,7 +62,10 @@ class Retirements:
         if field in ("principal", "key"):
             return _of_a_principal(subject)
         if mint := self._history.mints.get(subject):
-            return [*_of_a_principal(mint.user, mint.device), ("sign_in", mint.sign_in, mint.device)]
+            return [
+                *_of_a_principal(mint.user, mint.device),
+                ("sign_in", mint.sign_in, mint.device),
+            ]
         if sign_in := self._history.sign_ins.get(subject):
             return _of_a_principal(sign_in.user)
         names = subject.split(":")[2:4]
