@@ -84,7 +84,12 @@ public final class RadiusSession {
 
   /** The id of the token that a task names, or empty. */
   public static String tokenIn(String task) {
-    String echoed = namesAToken(task) ? task.substring(0, Math.max(0, task.indexOf(' '))) : "";
+    return namesAToken(task)
+        ? withoutOrigin(task.substring(0, Math.max(0, task.indexOf(' '))))
+        : "";
+  }
+
+  static String withoutOrigin(String echoed) {
     int origin = echoed.indexOf(BEFORE_THE_ORIGIN);
     return origin < 0 ? echoed : echoed.substring(0, origin);
   }

@@ -41,7 +41,10 @@ public record Subject(Kind kind, String principal, String device, long serial) {
     return new Subject(Kind.KEY, principal, "", serial);
   }
 
-  /** Reads a principal's or a device's name, or the id of anything else. */
+  /**
+   * Reads a principal's or a device's name, or the id of anything else. A login's RADIUS Class will
+   * do for its token's id.
+   */
   public static Subject parse(Kind kind, String text) {
     if (kind == Kind.PRINCIPAL || kind == Kind.DEVICE) {
       return new Subject(kind, text, text, 0);
@@ -53,7 +56,8 @@ public record Subject(Kind kind, String principal, String device, long serial) {
           "A %s id is written %s:SERIAL:PRINCIPAL%s."
               .formatted(kind.word, kind.word, token ? ":DEVICE" : ""));
     }
-    return new Subject(kind, parts[2], token ? parts[3] : "", parseSerial(parts[1]));
+    return new Subject(
+        kind, parts[2], token ? RadiusSession.withoutOrigin(parts[3]) : "", parseSerial(parts[1]));
   }
 
   /** The subject whose {@link #id} this is. */
