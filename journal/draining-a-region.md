@@ -31,3 +31,19 @@ We worked this through before building. Both sides then serve the same devices.
 
 - A drained region that is restored, inside a cut, from backups older than the drain takes itself for the home again, unless one of its processes knows better. That is the [limit](../docs/limits.md#restores-and-loss-of-power) of any such restore.
 - A receiver that restarts in doubt ends the tokens of a parcel that left before then. That compares two regions' group times, which must not differ by as long as a restore takes.
+
+## What the runs showed
+
+Both drills were single runs on four CPUs, with 300 devices, 20 sessions a second and round trips of 80 ms. Neither says anything about the peak.
+
+| Run | Result |
+|---|---|
+| `drain.json`, with a ceiling of 15 s and the region off for 20 s | No violation, and no denial for a fault or the ceiling. The longest mint took 659 ms, and the longest redemption 628 ms. But its devices listed no server of another region, so they had no answer for 30 s. It shows the two moves, and not service meanwhile |
+| `lost-but-cut.json` | P1, P2 and P6 held. It failed with 11 good commands denied, and 24 redemptions unanswered |
+| 150 seeds of `--draining` from 374000000 | 14 failed, none by a wrong permit. The simulation's own layout had dropped the drains, so it never undrained, and its checker looked at the wrong shards |
+| The same range after that mend, stopped early twice | One failure, on a denial. We take it for a login that arrived after its shard's backup, and did not replay it. None in the second sweep |
+
+- **The rule for two homes was too wide.** It was meant for ports of their own, but also reached a plain name on a shared line. A mark on a token for another device then ended such a shell. That fits the drill's example, and two seeds on Linux hosts.
+- **The unanswered redemption that we read** was of the new home's token, at a server of the cut region. Nothing can answer that, and the drill's checker took the wrong region for the token's home.
+- **The commands failed on their first real cluster**, though the simulation passed. The order and its progress shared one path, and a path takes one method.
+- **Not traced:** seed 8420092 at 70ca6fda denies a good IOS shell as barred, after several losses.
