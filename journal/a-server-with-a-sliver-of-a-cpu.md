@@ -27,3 +27,16 @@ So a warm server failed because its own upkeep took most of its sliver, and a ch
 | Send `no_fallback` devices on by cutting off a record, as a new server does | Not built. Those devices already get ERROR from a server that cannot decide, ask the next, and stay there. It would save each one wait, and mend no wrong answer |
 
 The known issue stays, for devices with a fallback.
+
+## Later
+
+| Option | Verdict |
+|---|---|
+| Answer from the cache as soon as a lapsed lease is renewed, without waiting for the shard too | Built. A woken server needs one round trip, not two, which `PausedServerTest` shows. The script shows no gain: it had 1, 2 and 0 denials in its three parts before, and 25, 8 and 0 after, in one run each on a busy machine and with other changes between. Half or more of its commands got no answer either way |
+| Send on the devices that have no fallback, while commands wait 1 s at a light load and most neighbours are well | Built after all. They would stay with a server that takes a second over each request. `faults/denial-starved-server-keeps-its-devices.py` shows it |
+| Judge the lease at a command's arrival, and not at its decision | Not built. It would end nearly all of these denials, but a permit could then leave long after a revocation's 2 s |
+| Close the ports once every command is too late anyway | Not built. They would stay closed for a while after the CPU came back, and a device with no other server would run commands unasked |
+
+The first version took a neighbour with no backlog for a well one. The script's `--alone` showed that a starved but idle neighbour has none, so the witness now also wants its polls to come without gaps.
+
+The known issue still stays for devices with a fallback.
