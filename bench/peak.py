@@ -226,7 +226,6 @@ def arguments() -> argparse.Namespace:
 
 def main() -> int:
     args, results = arguments(), {}
-    os.sched_setaffinity(0, set(CPUS.cluster) - set(CPUS.server) or CPUS.cluster)
     with tempfile.TemporaryDirectory(prefix="latchkey-bench-") as folder:
         args.dir = Path(folder).resolve()
         for tool in ("peakload", "limit"):

@@ -39,8 +39,6 @@ public final class Priority {
   private static final int ATTR_FLAGS = 8;
   private static final int ATTR_NICE = 16;
   private static final int ATTR_RUNTIME = 24;
-  private static final int ATTR_POLICY = 4;
-  private static final int SCHED_IDLE = 5;
   private static final long SCHED_FLAG_KEEP_POLICY = 8;
 
   private Priority() {}
@@ -72,23 +70,6 @@ public final class Priority {
   /** The same factory, whose threads yield the CPU to the process's others. */
   public static ThreadFactory lowered(ThreadFactory threads) {
     return beginningWith(Priority::lower, threads);
-  }
-
-  /**
-   * The same factory, whose threads' CPUs Linux takes for idle. So a thread that wakes is put on
-   * one of those, and not behind a busy neighbour. See {@link SpareTime}.
-   */
-  public static ThreadFactory idle(ThreadFactory threads) {
-    return lowered(beginningWith(Priority::joinTheIdleClass, threads));
-  }
-
-  private static void joinTheIdleClass() {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment attr = arena.allocate(ATTR_BYTES, Long.BYTES);
-      attr.set(JAVA_INT, 0, ATTR_BYTES);
-      attr.set(JAVA_INT, ATTR_POLICY, SCHED_IDLE);
-      new Linux().call(Call.SCHED_SETATTR, 0, attr.address(), 0);
-    }
   }
 
   private static ThreadFactory beginningWith(Runnable first, ThreadFactory threads) {

@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadFactory;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import latchkey.config.ProcessConfig;
@@ -28,7 +27,6 @@ import latchkey.linux.CrowdShare;
 import latchkey.linux.Linux;
 import latchkey.linux.Priority;
 import latchkey.linux.Sodium;
-import latchkey.linux.SpareTime;
 import latchkey.linux.StartTurn;
 import latchkey.model.Keyring;
 import latchkey.model.Layout;
@@ -63,9 +61,6 @@ public final class ServerNode {
   private static final int CPUS = Runtime.getRuntime().availableProcessors();
   private static final int MOST_DEVICE_THREADS = 8;
   private static final Duration SNAPSHOT_PATIENCE = Duration.ofSeconds(10);
-
-  /** Ten times what a hash takes. */
-  private static final Duration HASH_PATIENCE = Duration.ofMillis(250);
 
   private static final long STALL_MS = 1000;
   private static final long TRIM_PERIOD_MS = 10_000;
@@ -264,19 +259,11 @@ public final class ServerNode {
    * counts one CPU as its own, but may hash on any that are idle.
    */
   private static Hashing hashing() {
-    int count = Math.clamp((CROWDED ? StartTurn.allowedCpus().length : CPUS) / 2, 2, 4);
-    ThreadFactory threads = Thread.ofPlatform().daemon().name("passwords-", 0).factory();
-    var spare =
-        new SpareTime(Executors.newFixedThreadPool(count, Priority.idle(threads)), HASH_PATIENCE);
-    return new Hashing(
-        Executors.newFixedThreadPool(count, Priority.lowered(threads)),
-        (password, salt, passes, memoryKib, length) ->
-            spare
-                .compute(
-                    () ->
-                        Optional.ofNullable(
-                            Sodium.argon2id(password, salt, passes, memoryKib, length)))
-                .orElse(null));
+    Executor pool =
+        Executors.newFixedThreadPool(
+            Math.clamp((CROWDED ? StartTurn.allowedCpus().length : CPUS) / 2, 2, 4),
+            Priority.lowered(Thread.ofPlatform().daemon().name("passwords-", 0).factory()));
+    return new Hashing(pool, Sodium::argon2id);
   }
 
   private DevicePorts.Options devicePorts() {
