@@ -116,3 +116,42 @@ to 10.2 for 1.5x. With 15,000 connections the limit itself is only 2.3x tac_plus
 
 The rest is decoding, copying and compilation. [The journal](device-listener.md) has what
 was tried.
+
+## The peak on one server and one shard, at 0.3.0 and 0.4.0
+
+The server had nine CPUs and the shard's three members six, on one machine with 32 CPUs and one disk. The load was `peakload`, a C program that is not part of this repository, on loopback.
+These are five runs of 20 s, each after 28 s of warm-up, on a day when the machine was slow and the limit took 3.2 cores. The second had the JVM's default inlining. Every answer was right. The last is of commit 6339eaf, which compresses the audit log harder,
+and the others are of 9f44487. In one more run the load died in its warm-up, most likely because the server fell behind until the load had used its 20,000 sockets.
+
+| | The runs | Target |
+|---|---|---|
+| Cores | 8.5, 8.7, 9.0, 9.4, 8.5 | 6: **missed** |
+| Memory of the four processes, GB | 1.9, 2.1, 2.0, 1.9, 2.0 | 3: met |
+
+Four of them gave waits, as p50 and p99 in ms.
+
+| | The runs | Target |
+|---|---|---|
+| A redemption; a mint is about the same | 5.7 and 21, 5.8 and 17, 11 and 41, 5.0 and 16 | 1.5 and 4: **missed** |
+| An accounting record | 5.1 and 24, 4.8 and 16, 9.7 and 41, 7.1 and 23 | 1.5 and 4: **missed** |
+| A command on a cached line | 0.25 and 6.4, 0.23 and 4.3, 0.56 and 14, 0.25 and 4.6 | p99 1: **missed** |
+
+Waits are several times longer while the host withholds a CPU or more, and [one such run](two-builds-at-once.md#all-of-it-together) had wrong or missing answers.
+
+Over half of the cores are the TACACS+ threads, and three quarters of their time is the kernel's. [The journal](login-path.md#why-the-aims-are-missed) says where the waits go.
+
+### What the fixes of 0.4.0 cost
+
+These have the same load and layout on 32 CPUs, at 2,000 logins a second, with the two commits in turn, three times each. Every answer was right. At 3,000 the load died in all three runs of 0.3.0 and in one of commit a1cbb11, and another run of that commit had closed connections.
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| Cores | 7.1, 6.9, 7.0 | 7.1, 7.0, 7.2 |
+| Memory, GB | 1.7 | 1.7 |
+| A redemption, p50 and p99 in ms | 4.0 and 14, 5.8 and 25, 3.6 and 12 | 3.9 and 12, 3.6 and 12, 4.1 and 12 |
+| An accounting record | 3.4 and 18, 5.3 and 23, 3.0 and 13 | 3.5 and 14, 3.2 and 13, 3.5 and 14 |
+| A command on a cached line | 0.17 and 2.8, 0.23 and 4.5, 0.17 and 2.1 | 0.17 and 2.6, 0.17 and 2.7, 0.18 and 2.8 |
+| CPUs that the host withheld | 0.2, 1.5, 0.0 | 0.1, 0.0, 0.0 |
+
+So the fixes cost nothing that these runs can tell apart. The waits follow what the host withholds: three runs of commit cc41d73, with 1.3 to 2.8 CPUs withheld, had medians of 5.6 to 8.9 ms for a redemption.
+
