@@ -65,6 +65,16 @@ It would not reach the aim. It would also have to speak JRaft's messages during 
 About 2 ms of a request is outside the commit. The server's API threads wait for a CPU as long as they run, and its loop four fifths as long, since they share nine CPUs with TACACS+ threads that use five.
 The p99 is pauses: the collector stops the server for 1.4% of the time and the leader for 0.5%, for up to 9 ms each.
 
+## The result
+
+[Performance](../docs/performance.md#the-peak-on-one-server-and-one-shard) has three alternating runs against 0.4.0, with the time stamps built in. They also hold the changes to the collector's flags and to the audit writer.
+A redemption's median is two thirds of 0.4.0's, its p99 is no better, and logins alone are 1.26 times as many. **Every aim is missed.**
+
+Past that rate the leader's loop is 0.76 busy, the server's 0.57, and the followers' 0.51. A follower only decodes and applies, at 22 µs a login, so even a leader that did nothing else would stop near 45,000 a second.
+We did not find why the leader's loop rests for a quarter of the time. The load has only 1,024 HTTPS connections, which may be the reason.
+
+At 17,000 logins a second the p99 rose from 38 to 68 ms, to 93 to 263. An earlier build had 40 ms at 14,000 a second against 0.4.0's 97, before the new pace, huge pages and the changes to the audit log. We did not try those one at a time.
+
 ## Not done, and why
 
 | Idea | Why not |

@@ -23,3 +23,14 @@ Each cell sums six runs from idle, with one job sending half: the others' mints 
 
 We took 1.5. With 2, a general flood that happens to hold a hog takes usual sessions' commands past 1 s.
 We did not hold the hog back *sooner*: a small site may have one job that sends nearly everything, and it would be refused with no need.
+
+## On a running lab
+
+**The change is not enough.** One drill of commit 60b49aa7 had the peak's three regions on 32 CPUs, `principal_skew` 1.85, and a step from 1% of the peak to 1.5 times it for 22 s (seed 902214). One job had 48% of the sessions.
+
+No promise about commands was broken, and the slowest took 1.3 s. The job was refused 18,195 times, but the others were refused 2,883 times, and 1,284 mints timed out. The drill failed. We have no run without the change, and did not keep the history.
+
+The table above has one server, whose code is warm, and no handshakes. The lab differs in all three ways. A server that does not get the job's mints sees no hog, yet holds mints back for its region's backlog.
+Cold servers may not fit even the others' three quarters of the peak. And each waiting mint holds a connection, so clients open more, whose handshakes are held back too.
+
+A run of `bench/peak.py` at that rate showed nothing, because the load itself fell 7 s behind.
