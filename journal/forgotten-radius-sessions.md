@@ -13,14 +13,14 @@ Two tests were expected to fail. In both, a revoked RADIUS session was listed an
 |---|---|
 | Remember more rows | It only moves the bound |
 | Test each marked sign-in against the 24 bits that a token's serial takes from it | Marks are kept as fingerprints, and cannot be listed. It would also miss keys, and marks on the user from before the start |
-| A second Class attribute | A device that repeats only one might repeat the wrong one |
-| Append the sign-in's serial, key and epoch and the mint's index to the one Class | Chosen. The device does the remembering, and a Class that is cut short still starts with the token's id |
+| Append the sign-in's serial, key and epoch and the mint's index to the one Class | Built first, and wrong. The manual of 0.4.0 says that Class is the token's id, and three cluster tests that rely on that failed |
+| Keep that Class, and send the longer form as a second | Chosen. The device does the remembering. One that repeats only one of them still names the token |
 
 A start with such a Class puts its login back on the line, with no rights. A session that is later folded into an unnamed row is judged from its task alone.
 The receipt keeps the suffix, so a resend gets the same bytes. That is 44 bytes for each RADIUS login for a minute, and as many for each open session.
 
 `SessionListingTest` tries each of the five kinds of mark before the start, a mark after it, and a port with a hundred other open sessions. The good sessions beside them must be spared.
-What is left is a device that repeats no Class, and names so long that the Class has no room.
+What is left is a device that does not repeat the second Class, and names so long that the Class has no room.
 
 ## The second case
 

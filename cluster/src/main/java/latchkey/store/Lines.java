@@ -60,6 +60,11 @@ sealed interface Lines permits FirstLevelLines, CountedLines, NamedLines {
     return nameFor(token, nowMs);
   }
 
+  /** The same, for a refusal that tells its user which name the next token will have. */
+  default long nameToAdvise(Minted token, Optional<StandIn> standIn, long nowMs) {
+    return nameFor(token, standIn, nowMs);
+  }
+
   /** A token has been minted that lasts so long. */
   default void minted(long lifetimeMs) {}
 

@@ -130,6 +130,13 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
   }
 
   @Override
+  public long nameToAdvise(Minted token, Optional<StandIn> standIn, long nowMs) {
+    return standIn.isPresent()
+        ? nameFor(token, standIn, nowMs)
+        : offers().nameToAdvise(token, home.require(token.device()), nowMs).number();
+  }
+
+  @Override
   public void minted(long lifetimeMs) {
     upkeep.tokensLast(lifetimeMs);
   }

@@ -363,7 +363,7 @@ final class Tokens {
             redeem.sender().map(Sender::request),
             token.misused(),
             refusal == Refusal.BARRED
-                ? lines.get().nameFor(token.minted(), token.standIn(), nowMs)
+                ? lines.get().nameToAdvise(token.minted(), token.standIn(), nowMs)
                 : 0,
             refusal == null ? attributesOf(redeem) : Redemption.NO_ATTRIBUTES,
             refusal == null && line.isOverRadius() && Feature.LOGIN_NAMES.isOnAt(mirror.level())

@@ -6,7 +6,9 @@ import static latchkey.store.Shard.LIFETIME_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import java.util.List;
 import java.util.stream.IntStream;
+import latchkey.feed.Delta;
 import latchkey.model.Device;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
@@ -69,6 +71,19 @@ class LoginBudgetTest {
     assertThat(listing().unnamed()).extracting(UnnamedRow::revoked).containsExactly(true);
     shard.closeNamesOf(Subject.principal("alice"));
     assertThat(listing().unnamed()).isEmpty();
+  }
+
+  @Test
+  void aLateCloseThatWasListedBeforeTheLoginLeavesItsNote() {
+    long listedAt = shard.state.mirror.index();
+    shard.revoke(Subject.principal("bob"));
+    shard.logInPlainly("alice", box);
+    logInFrom("a");
+    shard.runFor(4 * LIFETIME_MS);
+
+    shard.take(new Delta.Closed(List.of(Subject.principal("alice")), false, listedAt));
+
+    assertThat(listing().unnamed()).extracting(it -> it.line().user()).containsExactly("alice");
   }
 
   @Test

@@ -266,6 +266,17 @@ class LoginRightsTest {
   }
 
   @Test
+  void theNameInARefusalUsesUpNoneOfTheSixteenOnNxos() {
+    for (int names = 0; names < 15; names++) {
+      Session late = shard.mint("alice", nexus);
+      shard.revoke(shard.mint(late.signIn, nexus).token());
+      assertThat(late.redeem(late.line).freeNumber()).isNotIn(0L, late.given);
+    }
+
+    assertThat(shard.mint("alice", nexus).line.loginName().isOfASignIn()).isTrue();
+  }
+
+  @Test
   void aLinuxHostIsOfferedThePlainNameWhileItsLoginsComeOverRadius() {
     shard.requireMessageAuthenticator = false;
     shard.put("host", "192.0.2.3", Platform.LINUX);

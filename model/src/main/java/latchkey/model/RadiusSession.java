@@ -13,8 +13,9 @@ import java.util.regex.Pattern;
  * about. So the Access-Accept gives the token's id as its Class, the device's records repeat that
  * (RFC 2865 §5.25), and a shell's task holds both.
  *
- * <p>From feature level 5 the Class ends in the token's origin, which is the rest of what a mark is
- * held against. So a session can be judged even if its shard has forgotten its login.
+ * <p>From feature level 5 a second Class has the id and then the token's origin, which is the rest
+ * of what a mark is held against. So a session can be judged even if its shard has forgotten its
+ * login.
  */
 public final class RadiusSession {
   private static final Pattern TOKEN_ID = Pattern.compile("token:([0-9a-f]{16}):");

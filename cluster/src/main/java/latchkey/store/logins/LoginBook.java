@@ -142,16 +142,21 @@ public final class LoginBook {
 
   /** Adds to the {@link Note} with this line. */
   public void note(Line line, long sinceIndex, boolean revoked, long nowMs) {
+    note(line, sinceIndex, revoked, 0, nowMs);
+  }
+
+  /** The same, where a close that has seen no more than {@code unseenAt} cannot vouch for it. */
+  void note(Line line, long sinceIndex, boolean revoked, long unseenAt, long nowMs) {
     Judge judge = judge(nowMs);
     Note old = table.get(Note.class, line);
     keep(
         old == null || judge.isClosed(old)
-            ? new Note(line, sinceIndex, revoked, judge.closeSaw(line))
+            ? new Note(line, sinceIndex, revoked, Math.max(unseenAt, judge.closeSaw(line)))
             : new Note(
                 line,
                 Math.min(sinceIndex, old.sinceIndex()),
                 revoked || old.revoked(),
-                old.closeSaw()),
+                Math.max(unseenAt, old.closeSaw())),
         nowMs);
   }
 

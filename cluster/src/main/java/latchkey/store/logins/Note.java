@@ -9,7 +9,8 @@ import latchkey.model.LineKind;
  * @param line has a device, a kind, and a principal unless the shells may be anybody's
  * @param sinceIndex any revocation after this index may have hit one of them
  * @param revoked one is known to have
- * @param closeSaw what the newest close had seen when this was written
+ * @param closeSaw a close ends it only if it has seen more than this: more than any close before
+ *     the note, and each of its logins
  */
 public record Note(Line line, long sinceIndex, boolean revoked, long closeSaw) implements Entry {
   /** {@code principal} is empty for anybody. */

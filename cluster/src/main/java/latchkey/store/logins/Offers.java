@@ -2,6 +2,7 @@ package latchkey.store.logins;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.function.Consumer;
 import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Line;
@@ -14,6 +15,15 @@ import org.jspecify.annotations.Nullable;
 public record Offers(EntryTable table, View view) {
   /** Counts the name as given. */
   public LoginName nameFor(Minted token, Device device, long nowMs) {
+    return choose(token, device, nowMs, given -> table.put(given, EntryTable.Shelf.NEEDED));
+  }
+
+  /** The name that the next mint would give. It needs a new token, so it does not count yet. */
+  public LoginName nameToAdvise(Minted token, Device device, long nowMs) {
+    return choose(token, device, nowMs, _ -> {});
+  }
+
+  private LoginName choose(Minted token, Device device, long nowMs, Consumer<NamesGiven> count) {
     Platform platform = device.platform();
     String principal = token.signIn().principal();
     RadiusHost host = mayBeAStockSshd(device) ? hostOf(token.device()) : null;
@@ -23,7 +33,7 @@ public record Offers(EntryTable table, View view) {
     LoginName name = view.names().offered(token, platform);
     return name.isOfASignIn()
             && platform.equals(Platform.NXOS)
-            && !fits(name, token.device(), nowMs)
+            && !fits(name, token.device(), nowMs, count)
         ? view.names().standingName(principal, token.device())
         : name;
   }
@@ -62,12 +72,12 @@ public record Offers(EntryTable table, View view) {
   }
 
   /** NX-OS keeps an account for each name for a while, and its limit is unknown. */
-  private boolean fits(LoginName name, String device, long nowMs) {
+  private boolean fits(LoginName name, String device, long nowMs, Consumer<NamesGiven> count) {
     NamesGiven none = NamesGiven.none(device, name.principal());
     NamesGiven before = requireNonNullElse(table.get(NamesGiven.class, none.line()), none);
     NamesGiven after = before.with(name, nowMs);
     if (after != null && !after.equals(before)) {
-      table.put(after, EntryTable.Shelf.NEEDED);
+      count.accept(after);
     }
     return after != null;
   }

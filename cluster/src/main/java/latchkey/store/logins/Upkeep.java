@@ -130,14 +130,14 @@ public final class Upkeep {
     boolean unasked = line.kind() == LineKind.UNASKED;
     if (dropped instanceof Note note && !judge.isClosed(note)) {
       Line anybodys = Note.lineOf(line.device(), "", unasked);
-      book.note(anybodys, note.sinceIndex(), judge.mayBeHit(note), judge.nowMs());
+      book.note(anybodys, note.sinceIndex(), judge.mayBeHit(note), note.closeSaw(), judge.nowMs());
     } else if (dropped instanceof LineLog log
         && (unasked || log.advised() || !line.loginName().isTagged())) {
       Line principals = Note.lineOf(line.device(), line.user(), unasked);
       for (Row row : Lists.keeping(judge.afterCloses(log).rows(), Row::mayBeOpen)) {
         boolean hit = judge.mayBeHit(log, row);
         if (hit || row.listed()) {
-          book.note(principals, judge.view().index(), hit, judge.nowMs());
+          book.note(principals, judge.view().index(), hit, row.terms().index() - 1, judge.nowMs());
         }
       }
     }

@@ -132,13 +132,13 @@ record Activity(
     return arguments.first("task_id").isEmpty() && !arguments.first("event").isEmpty();
   }
 
-  /** A proxy or the device may add others (RFC 2865 §5.44). */
+  /** A proxy or the device may add others (RFC 2865 §5.44). Of our two, the longer says more. */
   private static String ourClassIn(Packet record) {
     return record.attributes().stream()
         .filter(it -> it.type() == Attribute.CLASS)
         .map(it -> new String(it.value(), UTF_8))
         .filter(RadiusSession::namesAToken)
-        .findFirst()
+        .reduce((first, next) -> next.startsWith(first) ? next : first)
         .orElse("");
   }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.PlatformProfile;
@@ -104,7 +105,9 @@ final class RadiusDevice extends KnownDevice implements Client {
                 device.takesDisconnects());
     var attributes = new ArrayList<>(acceptance.attributes());
     if (acceptance.withClass()) {
-      attributes.add(Attribute.text(Attribute.CLASS, login.tokenId() + login.origin()));
+      Stream.of(login.tokenId(), login.tokenId() + login.origin())
+          .distinct()
+          .forEach(it -> attributes.add(Attribute.text(Attribute.CLASS, it)));
     }
     return Reply.accept(attributes);
   }

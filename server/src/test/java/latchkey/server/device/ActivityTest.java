@@ -132,6 +132,20 @@ class ActivityTest {
         .isEqualTo("token:1 A1");
   }
 
+  @Test
+  void theLongerOfOurTwoIsTakenInEitherOrder() {
+    var attributes =
+        List.of(
+            Attribute.text(Attribute.CLASS, "token:1"),
+            Attribute.text(Attribute.ACCT_SESSION_ID, "A1"),
+            Attribute.text(Attribute.CLASS, "token:1;origin"));
+
+    for (List<Attribute> order : List.of(attributes, attributes.reversed())) {
+      assertThat(Activity.of(new Secret(new byte[16]).accountingRequest(1, order)).task())
+          .isEqualTo("token:1;origin A1");
+    }
+  }
+
   private static Activity tacacs(Platform platform, int flags, String... arguments) {
     var record = new AccountingRequest(flags, new Caller("alice", "", ""), Arguments.of(arguments));
     return Activity.of(record, Shipped.named(platform.label()).wording());

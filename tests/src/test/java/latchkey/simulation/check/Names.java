@@ -3,14 +3,11 @@ package latchkey.simulation.check;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.LineKind;
-import latchkey.model.LoginName;
 import latchkey.model.Platform;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Login;
-import latchkey.simulation.world.Outcome;
 
 /** What kind of name a login was typed under, and whether that name was current. */
 final class Names {
@@ -134,8 +131,7 @@ final class Names {
 
   /** A mint that failed may have counted too, if it had time to reach the shard. */
   private boolean mayBeOverTheLimit(History.Mint mint) {
-    Stream<Object> minted =
-        history.mints.stream()
+    return history.mints.stream()
             .filter(it -> it.attempt() != mint.attempt() && it.attempt().wasTakenUp())
             .filter(it -> it.attempt().beganMs() <= mint.attempt().endedMs())
             .filter(it -> it.signIn().principal().equals(mint.signIn().principal()))
@@ -146,26 +142,9 @@ final class Names {
                     it.outcome().isYes()
                         || !it.outcome().isDecided()
                         || it.beganMs() < it.endedMs())
-            .map(it -> it.outcome().isYes() ? it.value().user() : it);
-    return Stream.concat(minted, namesInRefusalsBefore(mint)).distinct().count() >= NXOS_NAMES;
-  }
-
-  /** The refusal of a name gives the one to use, which no mint may have offered yet. */
-  private Stream<Object> namesInRefusalsBefore(History.Mint mint) {
-    return history.logins.stream()
-        .filter(it -> it.principal().equals(mint.signIn().principal()))
-        .filter(it -> it.mint().device().name().equals(mint.device().name()))
-        .filter(it -> it.firstSentMs() <= mint.attempt().endedMs())
-        .filter(it -> it.firstDecided() == null || it.firstDecided().outcome() == Outcome.BARRED)
-        .filter(
-            it ->
-                retirements.mayChangeTheSignInName(
-                    it.mint(),
-                    judge.views(it.mint().attempt()).through(judge.views(mint.attempt()))))
-        .map(
-            it ->
-                it.firstDecided() == null
-                    ? it
-                    : new LoginName(it.principal(), it.firstDecided().value().freeNumber()).text());
+            .map(it -> it.outcome().isYes() ? it.value().user() : it)
+            .distinct()
+            .count()
+        >= NXOS_NAMES;
   }
 }
