@@ -11,6 +11,7 @@ import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
 import latchkey.model.Line;
+import latchkey.model.Mark;
 import latchkey.model.Marks;
 import latchkey.model.Subject;
 import latchkey.model.Table;
@@ -126,7 +127,10 @@ public final class Outlook {
         continue;
       }
       notices.add(notice);
-      more = more.with(notice.marks(), notice.index());
+      // A job's new sign-in must be newer than a lock on its key that was released.
+      List<Mark> onKeys =
+          notice.marks().stream().filter(it -> it.subject().kind() == Subject.Kind.KEY).toList();
+      more = more.with(notice.marks(), notice.index()).withOwnersOf(onKeys, notice.index());
       notice.moved().forEach(device -> moved.put(device, notice.index()));
       notice.marks().stream()
           .collect(groupingBy(mark -> mark.subject().owner()))

@@ -76,8 +76,9 @@ class MarksAheadTest {
   void marksThatAreSavedMeanwhileHoldWithinTwoSeconds() {
     var signIn = west.signIn(BACKUP);
     Shell shell = west.logIn(signIn, ROUTER);
-    Shell onTheSwitch = west.logIn(DEPLOY, SWITCH);
-    healAfter(() -> {});
+    Shell onTheSwitch = west.logIn(MONITOR, SWITCH);
+    Subject key = Population.keyOf(DEPLOY).subject();
+    healAfter(() -> assertThat(east.unlock(key, east.lock(key))).isEqualTo(SAVED));
 
     east.lock(Subject.principal(BACKUP));
     east.lock(Subject.device(SWITCH.name()));

@@ -85,7 +85,7 @@ final class ServerWatch {
     if (serves && known.owedIndex > 0) {
       tally.check(
           P9_NO_RESTART_LIFTS_A_MARK,
-          status.markIndex() >= known.owedIndex,
+          server.knownIndex() >= known.owedIndex,
           () -> state.get() + ", though its region had enforced index " + known.owedIndex);
       known.owedIndex = 0;
     }
