@@ -372,8 +372,7 @@ class TlsLinkTest {
         Duration.ofMillis(PATIENT_MS), () -> !answers.getAsBoolean(), () -> "it is still trusted");
 
     server.renew(both, next.issue(SERVER));
-    Patience.await(
-        Duration.ofMillis(PATIENT_MS), answers::getAsBoolean, () -> "it is still refused");
+    Patience.await(Duration.ofMillis(PATIENT_MS), answers, () -> "it is still refused");
   }
 
   @Test
