@@ -72,15 +72,19 @@ The set-up took 230 s, most of it 300 servers hashing a million marks at about 1
 
 **The heal is a third storm.** The denials began 2 s after it: 595 in two seconds, and thousands a second from 6 s on. The crowd went from 16 cores to 24 and then 28, and every other process got less.
 Each of 300 cold servers reports to the directory at once, and within 15 s asks both other regions' shards for stray records. Since the last run, it also opens two tunnels beside each far member that answers.
-By our count that is up to 32 relayed connections for each server. About 7 s after the heal the lab's relay reached its 20,000 descriptors and ended, which cut every region off for good.
+By our count that is up to 32 relayed connections for each server. Four seconds after the heal the lab's relay reached its 20,000 descriptors and ended, which cut every region off for good.
 
-A crowded server now keeps tunnels only beside a busy way, asks a far shard every five minutes on average, and waits 5 to 30 s after a cut before it reports. The relay survives a lack of descriptors.
+The first 595 came before that, while the witness's leader got 70 to 100 CPU ms a second for a loop that had been using 280.
+A late server asks for a third of a member's share, so when all 300 are late they outweigh a member a hundred times, and starve what they wait for.
+Now all but the busy ones ask for an eighteenth while their region's backlog is 250 ms or more, or their lease is overdue.
+
+A crowded server also keeps tunnels only beside a busy way, asks a far shard every five minutes on average, and waits 5 to 30 s after a cut before it reports. The relay survives a lack of descriptors.
 **None of that has been run with 300.** Twelve crowded servers with a small estate passed a cut, a storm and a heal (seed 77310), which shows only that the wiring works.
 The cost is that a quiet crowded server's first request across a link that has just gone down may time out, and that the records which a region with no server left in its shard may wait ten minutes.
 
 ## What is left
 
-- We do not know that the dials caused the first 595. Each server also takes all the marks of the cut at that moment, with code that has never run.
-- A late server asks for a third of a member's share. When all 300 are late they outweigh a member a hundred times, and so starve what they wait for.
+- Each server takes all the marks of the cut at the heal, with code that has never run.
+- Linux takes only ten changes of share a second from processes that have no rights, so such a crowd yields slowly. Our runs were as root.
 - While a far region refused connections, each idle server spent about 45 ms a second dialling it, since a refused dial is repeated after 50 ms. It now has fewer reasons to dial, but does not back off.
 - On a full machine a server puts off even its first base for up to five minutes. In the run of twenty only three had one, so most starts took an image.

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +48,27 @@ class CrowdShareTest {
     share.tick(30_700);
 
     assertThat(asked).containsExactly(12, 5, 6, 9, 5, 0);
+  }
+
+  @Test
+  void whileTheWholeRegionIsLateOnlyABusyServerKeepsItsShare() {
+    var asked = new ArrayList<Integer>();
+    var share = new CrowdShare(asked::add);
+    var commands = new AtomicLong();
+    var regionIsLate = new AtomicBoolean(true);
+    share.serve(commands::get);
+    share.yieldWhile(regionIsLate::get);
+
+    share.tick(0);
+    regionIsLate.set(false);
+    share.tick(4000);
+    assertThat(asked).containsExactly(12, 5, 13);
+
+    share.tick(5000);
+    regionIsLate.set(true);
+    commands.set(1000);
+    share.tick(5500);
+    assertThat(asked).containsExactly(12, 5, 13, 5, 0);
   }
 
   @Test

@@ -63,6 +63,11 @@ public final class ServerNode {
   private static final Duration SNAPSHOT_PATIENCE = Duration.ofSeconds(10);
 
   private static final long STALL_MS = 1000;
+  private static final long LATE_REGION_MS = 250;
+
+  /** A lease has twice this left while its witness renews it on time. */
+  private static final long OVERDUE_LEASE_MS = 600;
+
   private static final long TRIM_PERIOD_MS = 10_000;
 
   /** They take half a megabyte of the kernel's. */
@@ -175,6 +180,12 @@ public final class ServerNode {
     }
     broker.pressure().startSlowly();
     portsOpen = true;
+    if (share != null) {
+      share.yieldWhile(
+          () ->
+              broker.pressure().regionMs() >= LATE_REGION_MS
+                  || broker.leaseLeftMs() < OVERDUE_LEASE_MS);
+    }
     if (CROWDED) {
       Priority.lowerCompilersAndHandshakes();
       node.loop.every(
