@@ -80,6 +80,8 @@ Now all but the busy ones ask for an eighteenth while their region's backlog is 
 
 A crowded server also keeps tunnels only beside a busy way, asks a far shard every five minutes on average, and waits 5 to 30 s after a cut before it reports. The relay survives a lack of descriptors.
 **None of that has been run with 300.** Twelve crowded servers with a small estate passed a cut, a storm and a heal (seed 77310), which shows only that the wiring works.
+Twenty-two passed too (seed 52817), once with the yielding and once without, so that shows no gain from it. Servers did yield, at the load's start and at the storm, and not at the heal.
+The last answered after 44 s with it and 34 s without. The two builds differ in much else, and we did not trace that.
 The cost is that a quiet crowded server's first request across a link that has just gone down may time out, and that the records which a region with no server left in its shard may wait ten minutes.
 
 ## What is left
