@@ -46,3 +46,13 @@ A change may now move, rename or remove 25,000 devices, and a larger one is refu
 There are no notices across an edit of a platform, a new era or a feature level's commit, nor beyond a member's last 16 MiB of them, nor from before the snapshot that it last started from. Any one of the three members will do.
 Without notices, a catch-up of over 6 s denies commands as before. A withdrawn device secret is accepted until its edit arrives, as it was in the cut.
 A shard offers names by its view. A new login under a name that a notice retires is therefore denied, until the catch-up ends and its user logs in again.
+
+## Random runs with notices forced on
+
+Random runs seldom need a notice. So in a trial that was not kept, every delta got one, and pages were held for 4 s while a witness had any. Undecided answers, which that delay explains, were counted and let pass.
+
+It found a wrong denial: a job could not sign in with a good key after a revocation of the job, or a released lock on the key, had come ahead. The new sign-in's epoch was older than the mark. It now takes the mark's index.
+After that, 4 of 100 seeds failed. Two were a late and a refused mint, and one a denial as `barred`. Those three were not traced.
+
+In the fourth, a delta had no notice, so the region fell behind and lost its leases, as it should. It was then cut off, and served as a cut region does, without a lock that had been due for a second.
+A cut region's leases do not depend on how far behind it was while still connected, with notices or without. That is not mended.

@@ -50,6 +50,8 @@ class IntentsTest {
     var world = World.threeRegions(seed);
     var west = world.region(WEST);
     var shell = west.logIn(ALICE, ROUTER);
+    // A start record that arrived between the listing and the close would change the line.
+    world.runFor(ofSeconds(1));
     Server server = recording(world, "lock_here", "close_line");
     var admin =
         new SignIn("admin", -1, 0, server.view().index(), world.scheduler().wallMs() + 60_000);
