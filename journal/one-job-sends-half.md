@@ -33,4 +33,7 @@ No promise about commands was broken, and the slowest took 1.3 s. The job was re
 The table above has one server, whose code is warm, and no handshakes. The lab differs in all three ways. A server that does not get the job's mints sees no hog, yet holds mints back for its region's backlog.
 Cold servers may not fit even the others' three quarters of the peak. And each waiting mint holds a connection, so clients open more, whose handshakes are held back too.
 
+The model confirms the first of those. With two servers, six runs at 1.4 and at 1.7 capacities refuse the others 2,245 and 3,630 times without the change, and 460 and 954 times with it.
+Remembering a hog for 30 s after it has moved on gave 51 and 703, and next to nothing with cold servers, so it was not kept. What is left is to have the witness tell every server that the region has a hog, as it does with the backlog.
+
 A run of `bench/peak.py` at that rate showed nothing, because the load itself fell 7 s behind.

@@ -8,6 +8,7 @@ import java.util.Random;
 import java.util.function.DoubleUnaryOperator;
 import latchkey.runtime.LoadModel.Second;
 import latchkey.runtime.LoadModel.Sessions;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -130,6 +131,16 @@ class ControlLoopTest {
 
     assertThat(slowestMs(seconds)).isLessThan(1000);
     assertThat(refused(seconds)).isPositive();
+    assertThat(seconds).allMatch(second -> second.othersRefused == 0);
+  }
+
+  @KnownIssue
+  @Test
+  void norIsAnybodyAtAServerThatThisJobDoesNotUse() {
+    var model = new LoadModel(SEED, Sessions.USUAL);
+    model.giveOneJob(0.5);
+    var seconds = model.run(50, during(0, 10, 0.01, 1.7), _ -> 1);
+
     assertThat(seconds).allMatch(second -> second.othersRefused == 0);
   }
 
