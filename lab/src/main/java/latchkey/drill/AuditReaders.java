@@ -54,8 +54,8 @@ record AuditReaders(List<Reader> readers, BiConsumer<AuditQuery, AuditReply> tak
     long stepMs = Math.max(1, Math.ceilDiv(spanMs, STRETCHES_PER_READER * readers.size()));
     var stretches = new ArrayList<Rest>();
     String after = first.next();
-    for (Instant to; (to = from.plusMillis(stepMs)).isBefore(end); from = to) {
-      stretches.add(new Rest(period(from, to), after));
+    for (; from.plusMillis(stepMs).isBefore(end); from = from.plusMillis(stepMs)) {
+      stretches.add(new Rest(period(from, from.plusMillis(stepMs)), after));
       after = null;
     }
     stretches.add(new Rest(period(from, until), after));
