@@ -99,7 +99,7 @@ public final class NameRules {
     return switch (line.kind()) {
       case SHARED -> isCurrent(name, token);
       case OWN_PORT ->
-          isCurrent(name, token) || (name.isPlain() && !mayBeShared(tenureOf(line), token));
+          isCurrent(name, token) || (name.isPlain() && !mayBeShared(tenureOf(line), token, line));
       // A shell that logged in over RADIUS may ask about commands over TACACS+. Under the tag of
       // another sign-in, or of a future index, it would get rights that its own mark does not end.
       case UNASKED -> name.isPlain() || !mayAskAboutCommands(line) || isCurrent(name, token);
@@ -180,7 +180,7 @@ public final class NameRules {
     }
     // The shard of the box's former record may have lagged, and taken a newer login.
     boolean hadTwoRecords = isRecent(tenure.leftAt());
-    return mayBeShared(tenure, token) || (retiredSince && hadTwoRecords);
+    return mayBeShared(tenure, token, line) || (retiredSince && hadTwoRecords);
   }
 
   /**
@@ -188,11 +188,11 @@ public final class NameRules {
    * address, or its former region may be cut off and still take logins. All logins from that time
    * have expired before the horizon passes the edit.
    */
-  private boolean mayBeShared(@Nullable Tenure tenure, Minted token) {
+  private boolean mayBeShared(@Nullable Tenure tenure, Minted token, Line line) {
     return tenure != null
         && (tenure.takenAt() > token.mintIndex()
             || isRecent(tenure.crossedAt())
-            || hasTwoHomes(token.device()));
+            || (line.kind() == LineKind.OWN_PORT && hasTwoHomes(token.device())));
   }
 
   /**

@@ -27,6 +27,7 @@ class DrainIT {
     assertThat(report.get("explained_denials").propertyNames()).isNotEmpty();
     assertThat(report.at("/explained_denials/fault").asLong(0)).isZero();
     assertThat(report.at("/explained_denials/ceiling").asLong(0)).isZero();
+    assertThat(report.get("longest_gap_ms").asDouble()).isLessThan(2000);
     assertThat(report.at("/operations/mint/max_ms").asDouble()).isBetween(0.1, 2000.0);
     assertThat(report.at("/operations/redeem/max_ms").asDouble()).isBetween(0.1, 2000.0);
   }

@@ -168,6 +168,18 @@ class DrainTest {
   }
 
   @InWorlds
+  void aLossEndsNoLaterShellOnASharedLine(long seed) {
+    begin(World.threeRegions(seed));
+    callLostInACut();
+    Shell plain = east.open(east.connectAs(BACKUP, east.signIn(BACKUP), SWITCH));
+
+    assertThat(east.revoke(east.logIn(BACKUP, ROUTER))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    assertThat(plain.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
   void noTokenWorksOnBothSidesOfALostRegion(long seed) {
     begin(World.threeRegions(seed));
     Shell older = west.connect(west.signIn(BACKUP), ROUTER);

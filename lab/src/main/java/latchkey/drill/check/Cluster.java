@@ -167,6 +167,7 @@ final class Cluster {
               || region.storeMayBeDown.overlap(when)
               || region(request.home()).storeMayBeDown.overlap(when)
               || mayMissHome(request)
+              || drains.mayMissItsToken(request)
               || mayBeStale(request);
     };
   }

@@ -33,6 +33,17 @@ record Drains(Cluster cluster, List<FaultSpan> all) {
                         && mayNotKnow(it, request.region(), request.when())));
   }
 
+  /** Whether a cut may have lain between a redemption and the side that has its token. */
+  boolean mayMissItsToken(Request request) {
+    if (request.need() != Need.RECEIPT || !(request.owner() instanceof Session session)) {
+      return false;
+    }
+    return mayPart(session, request)
+        && all.stream()
+            .filter(it -> isALoss(it) && it.region() == cluster.homeOf(session))
+            .anyMatch(it -> cluster.region(it.region()).mayBeCutFrom(it.peer(), request.when()));
+  }
+
   /** When the region was first called lost, or never. */
   long lostUs(int region) {
     return all.stream()
