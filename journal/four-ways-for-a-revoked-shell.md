@@ -43,7 +43,9 @@ On IOS, shard 1 and one server lag behind a revocation and a rename. Shard 0 tak
 ## A mark on a device whose box has another record
 
 The checker let such a shell run. But a record that takes an address *after* the mark inherits it, so the answer depended on the order of two changes.
-A mark now retires the standing names of every record that has taken one of the device's boxes since its last mark. The inventory's lineages already knew those.
+A mark now retires the standing names of every record that has taken one of the device's boxes. The inventory's lineages already knew those.
 
 Our first plan retired the heir whole, as an inheritance does. That would end every good shell on it, perhaps years after the edit. A sign-in's name holds its device's name, so no old shell can share one, and those stay.
-The price: a mark on a network's record retires the plain name on each host that was ever carved out of it, once.
+The price: a mark on a network's record retires the plain name on each host that was ever carved out of it.
+
+At first each heir was retired only once. Seed 8420585 showed why that is too little: an admin closed the heir while the revoked shell was open, and a second lock of the old record then failed to stop it. A later mark now retires an heir again if it has been closed.

@@ -99,7 +99,10 @@ public final class NameRules {
     return switch (line.kind()) {
       case SHARED -> isCurrent(name, token);
       case OWN_PORT ->
-          isCurrent(name, token) || (name.isPlain() && !mayBeShared(tenureOf(line), token, line));
+          isCurrent(name, token)
+              || (name.isPlain()
+                  && !mayBeShared(tenureOf(line), token)
+                  && !hasTwoHomes(token.device()));
       // A shell that logged in over RADIUS may ask about commands over TACACS+. Under the tag of
       // another sign-in, or of a future index, it would get rights that its own mark does not end.
       case UNASKED -> name.isPlain() || !mayAskAboutCommands(line) || isCurrent(name, token);
@@ -180,7 +183,9 @@ public final class NameRules {
     }
     // The shard of the box's former record may have lagged, and taken a newer login.
     boolean hadTwoRecords = isRecent(tenure.leftAt());
-    return mayBeShared(tenure, token, line) || (retiredSince && hadTwoRecords);
+    return mayBeShared(tenure, token)
+        || (line.kind() == LineKind.OWN_PORT && isEndedByTwoHomes(line, redeemedAt))
+        || (retiredSince && hadTwoRecords);
   }
 
   /**
@@ -188,11 +193,8 @@ public final class NameRules {
    * address, or its former region may be cut off and still take logins. All logins from that time
    * have expired before the horizon passes the edit.
    */
-  private boolean mayBeShared(@Nullable Tenure tenure, Minted token, Line line) {
-    return tenure != null
-        && (tenure.takenAt() > token.mintIndex()
-            || isRecent(tenure.crossedAt())
-            || (line.kind() == LineKind.OWN_PORT && hasTwoHomes(token.device())));
+  private boolean mayBeShared(@Nullable Tenure tenure, Minted token) {
+    return tenure != null && (tenure.takenAt() > token.mintIndex() || isRecent(tenure.crossedAt()));
   }
 
   /**
@@ -215,8 +217,20 @@ public final class NameRules {
 
   /** A region that was called lost may only be cut off, and still take logins. */
   private boolean hasTwoHomes(String device) {
+    return isRecent(splitAt(device));
+  }
+
+  /**
+   * For a port whose plain name is retired. A login since the split was taken as on a shared line.
+   */
+  private boolean isEndedByTwoHomes(Line line, long redeemedAt) {
+    return hasTwoHomes(line.device())
+        && (redeemedAt < splitAt(line.device()) || mayBeHitSince(line, redeemedAt));
+  }
+
+  private long splitAt(String device) {
     Device record = view.drains().all().isEmpty() ? null : view.estate().devices().get(device);
-    return record != null && isSplit(record.region());
+    return record == null ? 0 : view.drains().splitAt(record.region());
   }
 
   /** Whether an earlier home of the region's devices may not know that they have left it. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,26 +96,30 @@ public record Lineages(
     return names;
   }
 
-  /** The other records that have taken a box from one of these devices, since its index. */
-  Set<String> heirsOf(Map<String, Long> devices) {
+  /**
+   * The other records that have taken a box from one of these devices, since its index. For those
+   * that {@code ever} names, any time counts.
+   */
+  Set<String> heirsOf(Map<String, Long> devices, Predicate<String> ever) {
     if (devices.isEmpty()) {
       return Set.of();
     }
     return byName
         .values()
-        .filter(heir -> inheritsFrom(heir, devices))
+        .filter(heir -> inheritsFrom(heir, devices, ever.test(heir.place().name())))
         .map(heir -> heir.place().name())
         .collect(toCollection(TreeSet::new));
   }
 
-  private boolean inheritsFrom(Lineage heir, Map<String, Long> devices) {
+  private boolean inheritsFrom(Lineage heir, Map<String, Long> devices, boolean ever) {
     return placesLeftSince(heir, -1)
         .map(Place::name)
         .filter(name -> devices.containsKey(name) && !name.equals(heir.place().name()))
         .anyMatch(
             name ->
-                placesLeftSince(heir, devices.getOrDefault(name, 0L) - 1)
-                    .anyMatch(place -> place.name().equals(name)));
+                ever
+                    || placesLeftSince(heir, devices.getOrDefault(name, 0L) - 1)
+                        .anyMatch(place -> place.name().equals(name)));
   }
 
   /** The record by which Disconnect-Requests are sent for a device's lines, if any are. */

@@ -100,7 +100,9 @@ public record Retirements(
     subjects.stream()
         .filter(it -> it.kind() == Subject.Kind.DEVICE)
         .forEach(it -> lastMarks.put(it.device(), of(it).sweptAt()));
-    Set<String> heirs = lineages.heirsOf(lastMarks);
+    // One that an earlier mark reached has a new tag, but a close may have given its plain name
+    // back.
+    Set<String> heirs = lineages.heirsOf(lastMarks, heir -> !ofDevice(heir).isOpen());
     return with(
             heirs.stream().map(Subject::device).toList(),
             it -> it.withoutStandingNames(index),

@@ -168,7 +168,7 @@ class DrainTest {
   }
 
   @InWorlds
-  void aLossEndsNoLaterShellOnASharedLine(long seed) {
+  void aLossLetsNoMarkEndAShellOnAnotherDevice(long seed) {
     begin(World.threeRegions(seed));
     callLostInACut();
     Shell plain = east.open(east.connectAs(BACKUP, east.signIn(BACKUP), SWITCH));
@@ -177,6 +177,11 @@ class DrainTest {
     world.runFor(ofSeconds(2));
 
     assertThat(plain.run(COMMAND)).isEqualTo(PERMITTED);
+
+    Shell onAPort = east.logIn(DEPLOY, ROUTER);
+    assertThat(east.revoke(east.logIn(DEPLOY, SWITCH))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    assertThat(onAPort.run(COMMAND)).isEqualTo(PERMITTED);
   }
 
   @InWorlds

@@ -50,6 +50,15 @@ class FormerRecordsTest {
     assertThat(west.revoke(Subject.device("first"))).isEqualTo(SAVED);
     world.runFor(ofSeconds(2));
     assertThat(later.run(COMMAND)).as("after a second mark").isEqualTo(PERMITTED);
+
+    var close = world.history().close(Subject.device("third"), west.server());
+    world.runFor(ofSeconds(1));
+    close.sendTo(west.server()).awaitYes();
+    world.runFor(ofSeconds(1));
+    west.open(west.connectAs(BACKUP, job, third));
+    assertThat(west.revoke(Subject.device("first"))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    assertThat(stolen.run(COMMAND)).as("marked again after a close").isNotEqualTo(PERMITTED);
   }
 
   private static Device record(String name, String address) {

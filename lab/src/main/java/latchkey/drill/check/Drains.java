@@ -44,15 +44,6 @@ record Drains(Cluster cluster, List<FaultSpan> all) {
             .anyMatch(it -> cluster.region(it.region()).mayBeCutFrom(it.peer(), request.when()));
   }
 
-  /** When the region was first called lost, or never. */
-  long lostUs(int region) {
-    return all.stream()
-        .filter(it -> isALoss(it) && it.region() == region)
-        .mapToLong(FaultSpan::beginUs)
-        .min()
-        .orElse(Times.NEVER);
-  }
-
   private boolean mayKnow(FaultSpan drain, int region, Span when) {
     return drain.beginUs() <= when.toUs()
         && !cluster.region(region).surelyAlone.contain(new Span(drain.beginUs(), when.toUs()));
