@@ -185,6 +185,20 @@ class DrainTest {
   }
 
   @InWorlds
+  void aLostRegionsOwnLoginsWorkAgainOnceItIsUndrained(long seed) {
+    begin(World.threeRegions(seed));
+    List<Shell> open = List.of(west.logIn(BACKUP, ROUTER), west.logIn(BACKUP, SWITCH));
+    callLostInACut();
+    assertThat(open).map(it -> east.run(it, COMMAND)).containsOnly(NO_LOGIN);
+
+    world.heal();
+    world.runFor(ofSeconds(10));
+    move(WEST, WEST);
+
+    assertThat(open).map(it -> east.run(it, COMMAND)).containsOnly(PERMITTED);
+  }
+
+  @InWorlds
   void noTokenWorksOnBothSidesOfALostRegion(long seed) {
     begin(World.threeRegions(seed));
     Shell older = west.connect(west.signIn(BACKUP), ROUTER);
