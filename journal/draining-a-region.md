@@ -46,4 +46,6 @@ Both drills were single runs on four CPUs, with 300 devices, 20 sessions a secon
 - **The rule for two homes was too wide.** It was meant for ports of their own, but also reached a plain name on a shared line. A mark on a token for another device then ended such a shell. That fits the drill's example, and two seeds on Linux hosts.
 - **The unanswered redemption that we read** was of the new home's token, at a server of the cut region. Nothing can answer that, and the drill's checker took the wrong region for the token's home.
 - **The commands failed on their first real cluster**, though the simulation passed. The order and its progress shared one path, and a path takes one method.
-- **Not traced:** seed 8420092 at 70ca6fda denies a good IOS shell as barred, after several losses.
+- **The same rule was too wide on IOS.** A login from after the loss was ended by a mark on another device's token. That fits seeds 47, 8420092 and 8841195.
+
+After those mends, 120 seeds of `--draining` from 375000000 were clean. `drain.json` passed with devices that list another region's server: the longest gap in a region's answers was 305 ms, the longest mint 512 ms, and the longest first redemption 306 ms. `lost-but-cut.json` passed, unchanged.
