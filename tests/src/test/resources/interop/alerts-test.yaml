@@ -1,5 +1,5 @@
 # For 'promtool test rules': each alert fires on its fault, and a brief one raises none.
-rule_files: [../../../../deploy/prometheus/alerts.yaml]
+rule_files: [../../../../../deploy/prometheus/alerts.yaml]
 evaluation_interval: 1m
 tests:
   - name: faults that last

@@ -149,6 +149,14 @@ class ApiIT {
         "/v1/backup-pieces?backup=" + call(200, "/v1/backups", admin, "{}").get("id").asString();
     assertThat(call(200, pieces + "&piece=0", admin, null).get("bytes").asString()).isNotEmpty();
     assertThat(code(400, pieces, admin, null)).isEqualTo("invalid");
+    // This lab has no provider. IdentityIT signs in at one.
+    String attempt = "{'redirect_uri': 'http://127.0.0.1:1/callback'}";
+    assertThat(code(503, "/v1/sso/attempts", null, attempt)).isEqualTo("no_sso");
+    assertThat(code(503, "/v1/sso/proofs", null, "{'attempt': 'a', 'response': 'b'}"))
+        .isEqualTo("no_sso");
+    String people = "{'name': 'people', 'kind': 'job', 'admin_rights': ['sync']}";
+    call(200, "/v1/changes", admin, "{'request_id': 'p', 'principals': [" + people + "]}");
+    call(200, "/v1/syncs", admin, "{'request_id': 'y', 'job': 'people', 'people': []}");
     for (String path : List.of("/v1/status", "/healthz", "/readyz", "/metrics")) {
       call(200, path, null, null);
     }
