@@ -24,4 +24,7 @@ My first idea was to doubt whenever any server names such records. Under load th
 
 `SureCopiesTest.justAfterCopiesBeginASearchHasTheOldFilesOrNamesTheRegion` holds it, and `OlderReleasesIT` searches once again, with no polling.
 
+That was not enough, and `OlderReleasesIT` then failed. The records of 0.1.0 get numbers only when their file is compressed, up to 2 s after the commit. Until then the server named nothing, so members stopped waiting for it.
+A server now says that its files are unread until all have numbers, and does not rest meanwhile. `aSearchWaitsForOldFilesToGetTheirNumbers` holds that.
+
 Left: a server of 0.1.0 that is down through the upgrade is unknown until it starts. If all three members restart while old files are still being copied, they no longer count that server as new.

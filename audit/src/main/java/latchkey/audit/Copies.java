@@ -262,6 +262,7 @@ public final class Copies {
         && health.room() != Health.Room.FULL
         && !health.ownDiskIsBad()
         && own.lastHeld().isPresent()
+        && !own.hasUnnumbered()
         && owed == 0
         && !disclosure.isLeaving()
         && members.all.stream().allMatch(Member::answers);

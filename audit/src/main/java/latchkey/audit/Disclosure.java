@@ -14,7 +14,7 @@ final class Disclosure {
   private final OwnDisk own;
   private final Members members;
 
-  /** Stands for what files that are still unread may hold. No member ever has it. */
+  /** Stands for what files that are still unread or unnumbered may hold. No member ever has it. */
   private final Ranges unread;
 
   private final CompletableFuture<Void> left = new CompletableFuture<>();
@@ -92,7 +92,8 @@ final class Disclosure {
       seen = fresh;
     }
     Ranges shared = members.heldByTwo(seen);
-    Ranges here = own.lastHeld().orElse(unread);
+    Ranges unnamed = own.hasUnnumbered() ? unread : Ranges.NONE;
+    Ranges here = own.lastHeld().orElse(unread).plus(unnamed);
     synchronized (this) {
       fresh = fresh.minus(shared).minus(seen.within(here));
     }

@@ -42,4 +42,9 @@ public interface Holder {
   default boolean takesNoWrites() {
     return false;
   }
+
+  /** Whether its stock leaves out records of release 0.1.0, which have yet to get numbers. */
+  default boolean hasUnnumbered() {
+    return false;
+  }
 }

@@ -23,6 +23,7 @@ final class OwnDisk {
   private final Loop loop;
   private final Holder holder;
   private volatile @Nullable Stock last;
+  private volatile boolean lastWasPartial;
   private volatile long failingSinceMs = NEVER;
 
   OwnDisk(Loop loop, Holder holder) {
@@ -32,10 +33,12 @@ final class OwnDisk {
 
   /** Empty while the files are being read for the first time, and while the disk fails. */
   CompletableFuture<Optional<Stock>> stock() {
+    boolean partial = holder.hasUnnumbered();
     return within(STOCK_TIMEOUT_MS, holder.stock())
         .handle(
             (stock, failure) -> {
               last = failure == null ? stock : last;
+              lastWasPartial = failure == null ? partial : lastWasPartial;
               failingSinceMs =
                   failure == null ? NEVER : Math.min(failingSinceMs, loop.monotonicMs());
               return Optional.ofNullable(stock);
@@ -45,6 +48,11 @@ final class OwnDisk {
   /** What it was last seen with. Empty until its files have been read. */
   Optional<Ranges> lastHeld() {
     return Optional.ofNullable(last).map(Stock::held);
+  }
+
+  /** Whether it has records that {@link #lastHeld} cannot name yet. */
+  boolean hasUnnumbered() {
+    return lastWasPartial;
   }
 
   boolean isSilent() {

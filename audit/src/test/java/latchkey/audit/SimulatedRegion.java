@@ -164,6 +164,7 @@ final class SimulatedRegion {
     boolean readsHang;
     boolean knowsGroupTime = true;
     boolean hasUnreadableFiles;
+    boolean hasUnnumbered;
 
     /** Whether whatever it acknowledges is soon gone. */
     boolean forgetful;
@@ -316,7 +317,12 @@ final class SimulatedRegion {
       if (forgetful) {
         wipe();
       }
-      return whenReadable(new Stock(held, roomBytes, 1000, false));
+      return whenReadable(new Stock(hasUnnumbered ? Ranges.NONE : held, roomBytes, 1000, false));
+    }
+
+    @Override
+    public boolean hasUnnumbered() {
+      return hasUnnumbered;
     }
 
     @Override

@@ -232,6 +232,25 @@ class SureCopiesTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  void aSearchWaitsForOldFilesToGetTheirNumbers(long seed) {
+    region = new SimulatedRegion(seed, Map.of());
+    region.level = Level.FIRST;
+    region.server.hasUnnumbered = true;
+    region.load(8000);
+    region.level = Level.NEWEST;
+    region.scheduler.runFor(4000);
+    region.server.machine.process().schedule(500, () -> region.server.hasUnnumbered = false);
+
+    ClusterSearch.Answer answer = region.searchAll(region.server);
+
+    assertThat(answer.unanswered()).doesNotContain("west");
+    assertThat(region.acknowledged)
+        .isNotEmpty()
+        .isSubsetOf(Stored.parseAll(answer.found().lines()));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
   void justAfterCopiesBeginASearchHasTheOldFilesOrNamesTheRegion(long seed) {
     region = new SimulatedRegion(seed, Map.of());
     region.level = Level.FIRST;

@@ -42,6 +42,9 @@ final class Catalogue {
   /** What the closed files hold, or null if that has to be worked out again. */
   private @Nullable Ranges heldInClosed;
 
+  /** Whether a file is getting its numbers, and {@link #held} may not have them yet. */
+  private volatile boolean numbering;
+
   private final FileNumbers numbers;
 
   Catalogue(Path folder) {
@@ -137,6 +140,12 @@ final class Catalogue {
     live = new Volume(live.path());
   }
 
+  synchronized boolean hasUnnumbered() {
+    return live.hasUnnumbered()
+        || closed.values().stream().anyMatch(Volume::hasUnnumbered)
+        || numbering;
+  }
+
   synchronized boolean hasUnreadableFiles() {
     return !failedAtNs.isEmpty();
   }
@@ -164,10 +173,15 @@ final class Catalogue {
   /** Deletes a closed file, all of whose records are in this archive. */
   void replace(Volume volume, Path archive) throws IOException {
     Path source = volume.path();
-    volume.moveTo(archive);
-    synchronized (this) {
-      closed.remove(nameOf(source));
-      add(volume);
+    numbering = volume.hasUnnumbered();
+    try {
+      volume.moveTo(archive);
+      synchronized (this) {
+        closed.remove(nameOf(source));
+        add(volume);
+      }
+    } finally {
+      numbering = false;
     }
     if (volume.hasUnreadableEnd()) {
       putAside(source, "only its start could be read, which is now in " + nameOf(archive));

@@ -190,6 +190,11 @@ public final class Shelf implements Holder, Closeable {
   }
 
   @Override
+  public boolean hasUnnumbered() {
+    return !hasLoaded() || catalogue.hasUnnumbered();
+  }
+
+  @Override
   public boolean takesNoWrites() {
     return room.takesNoWrites();
   }

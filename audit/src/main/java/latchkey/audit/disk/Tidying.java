@@ -60,7 +60,10 @@ final class Tidying implements Runnable {
 
   /** Whether the last pass left nothing to try again, and nothing to compress. */
   boolean isDone() {
-    return loaded && troubles.isEmpty() && catalogue.closed().stream().allMatch(Volume::isIndexed);
+    return loaded
+        && troubles.isEmpty()
+        && !catalogue.live().hasUnnumbered()
+        && catalogue.closed().stream().allMatch(Volume::isIndexed);
   }
 
   /** A step that fails stops no other: deleting may be what makes room for it. */
