@@ -29,3 +29,14 @@ A token already names the one shard that can spend it, so any region can mint sa
 
 A device pays one time-out for each dead server before it reaches the other region, which is 6 to 10 s with two. No server can shorten that.
 Shells that were open when the region died are denied until it is back. A stand-in's yes is kept for only 5 s by another region's server.
+
+## Runs
+
+| Run | Result |
+|---|---|
+| `StandInIT`: the command against a silent region, and a drill with a cut and a loss of power at 20 sessions a second | Passed twice |
+| Seeds 9152000 to 9152479 at ed1103d5 | Clean |
+| `bench/lost-region.json --scale 0.01 --wan-rtt 80ms --seed 9152` on four CPUs, at the same commit | **Failed**, with 48 wrong denials of 125,530. The longest gap was 6.3 s, 97.2% of sessions completed, and no permit was wrong |
+
+All 48 were `no_store` while the machine's CPUs were full with the returning region's start. The three examples in the report are shells from before the outage, asked through other regions 10 to 11 s after the launch.
+A store that was still starting would explain them, but that was not confirmed. It has not been run at the peak.
