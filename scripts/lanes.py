@@ -201,7 +201,8 @@ def build(cpus: Sequence[int], options: Sequence[str]) -> Result:
     """Leaves the launcher's mark, or a job that calls the launcher would replace the jar."""
     target = ROOT / "target"
     # Classes that an earlier run has compiled would count as up to date, and escape the linter.
-    shutil.rmtree(target / "lint", ignore_errors=True)
+    for linted in ROOT.glob("*/target/lint"):
+        shutil.rmtree(linted)
     # Running processes keep the old jar only if it is unlinked, not overwritten.
     (target / "latchkey.jar").unlink(missing_ok=True)
     (target / "built").unlink(missing_ok=True)

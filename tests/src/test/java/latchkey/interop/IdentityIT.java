@@ -55,10 +55,14 @@ class IdentityIT {
     Tool.SLAPD.require();
     Tool.NODE.require();
     certificates = Certificates.write(dir.resolve("tls"), Daemon.HOST);
-    try (var _ = slapd = new Slapd(dir.resolve("ldap"), certificates);
-        var _ = provider = new OpenIdProvider(dir, certificates);
-        var _ = lab = labUp();
-        var _ = fleet = new TestFleet(lab.file())) {
+    try (var openSlapd = new Slapd(dir.resolve("ldap"), certificates);
+        var openProvider = new OpenIdProvider(dir, certificates);
+        var openLab = labUp();
+        var openFleet = new TestFleet(openLab.file())) {
+      slapd = openSlapd;
+      provider = openProvider;
+      lab = openLab;
+      fleet = openFleet;
       router = fleet.device("west-nxos-0");
       slapd.start("unlimited");
       fillTheDirectory();
