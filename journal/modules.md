@@ -34,3 +34,4 @@ The costs: a server whose own cache is stale can no longer use the general one, 
 - `dependency:build-classpath` trims a separator that is a space, and silently used a colon. Ant's `pathconvert` writes the server's manifest instead.
 - The first rehearsal failed because the JVM flags were in no module's resources. The build passed anyway, as it is meant to without a cache.
   The second failed on the folder that the first had left. The build now deletes that folder.
+- The alert rules' test names them by a relative path, which the move broke. Only the full suite showed it. The lanes also cleared only the root's linted classes.

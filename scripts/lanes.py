@@ -43,7 +43,6 @@ NEEDS = {
     "UpgradeIT": Need(8, 315),
     "unit": Need(8, 680),
     "DrainIT": Need(8, 200),
-    "StandInIT": Need(8, 155),
     "MaintenanceIT": Need(16, 210),
     "OperatorCommandsIT": Need(8, 90),
     "GrowIT": Need(8, 75),
