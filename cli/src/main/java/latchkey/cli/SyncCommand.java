@@ -31,7 +31,7 @@ final class SyncCommand {
     @Option(names = "--dry-run", description = "Show the diff, but change nothing.")
     private boolean dryRun;
 
-    @Option(names = "--confirm-removals", description = "Let many engineers leave at once.")
+    @Option(names = "--confirm-removals", description = "Let many engineers be revoked at once.")
     private boolean confirmRemovals;
 
     @Mixin private final ChangeOptions change = new ChangeOptions();

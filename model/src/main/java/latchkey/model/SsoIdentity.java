@@ -9,10 +9,15 @@ public record SsoIdentity(String issuer, String subject) {
     checked("A subject", subject);
   }
 
+  /** Whether the text could be an issuer or a subject. */
+  public static boolean fits(String text) {
+    return !text.isEmpty()
+        && text.length() <= MAX_LENGTH
+        && text.chars().noneMatch(Character::isISOControl);
+  }
+
   static String checked(String what, String text) {
-    if (text.isEmpty()
-        || text.length() > MAX_LENGTH
-        || text.chars().anyMatch(Character::isISOControl)) {
+    if (!fits(text)) {
       throw Refused.invalid(what + " is one line of 1 to " + MAX_LENGTH + " characters.");
     }
     return text;

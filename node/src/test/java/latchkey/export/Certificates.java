@@ -17,8 +17,12 @@ import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 /** The PEM files of an authority, of a sink on one host, and of a client of that sink. */
 public record Certificates(Path ca, Path sink, Path sinkKey, Path client, Path clientKey) {
   public static Certificates write(Path dir, String host) throws IOException {
+    return write(dir, host, "sink");
+  }
+
+  public static Certificates write(Path dir, String host, String commonName) throws IOException {
     Authority authority = Authority.create("sinks");
-    CertifiedKey sink = authority.issueForApi("sink", List.of(host));
+    CertifiedKey sink = authority.issueForApi(commonName, List.of(host));
     CertifiedKey client = authority.issue(new Identity("exporter", Identity.Kind.SERVER, "west"));
     Files.createDirectories(dir);
     return new Certificates(

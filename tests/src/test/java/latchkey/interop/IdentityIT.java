@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import latchkey.api.Outcome;
 import latchkey.api.PrincipalSpec;
 import latchkey.api.SignInRequest;
 import latchkey.api.Sso;
@@ -54,7 +55,7 @@ class IdentityIT {
   void fromJoiningToLeaving() throws Exception {
     Tool.SLAPD.require();
     Tool.NODE.require();
-    certificates = Certificates.write(dir.resolve("tls"), Daemon.HOST);
+    certificates = Certificates.write(dir.resolve("tls"), Daemon.HOST, "localhost");
     try (var openSlapd = new Slapd(dir.resolve("ldap"), certificates);
         var openProvider = new OpenIdProvider(dir, certificates);
         var openLab = labUp();
@@ -105,6 +106,12 @@ class IdentityIT {
         assertThatThrownBy(() -> signOn(subject, "mfa")).hasMessageContaining("no engineer here");
         assertThatThrownBy(slow.sync(TestFleet.signIn(slow, lab.file().adminKey()), stale)::join)
             .hasMessageContaining("Other changes were saved");
+        var ofAnotherJob = new SyncRequest("other", false, "other-sync", null, List.of(), null);
+        assertThat(
+                slow.sync(TestFleet.signIn(slow, lab.file().adminKey()), ofAnotherJob)
+                    .join()
+                    .outcome())
+            .isEqualTo(Outcome.SAVED);
       }
       assertThat(
               run(0, "audit", "--event", "sign_in", "--user", "alice", "--json", "--lab", labDir()))
@@ -197,6 +204,7 @@ class IdentityIT {
             """
     principals:
       - {name: %s, kind: job, admin_rights: [sync], sync_groups: [noc, readers], keys: [{id: "%s", hash: "%s"}]}
+      - {name: other-sync, kind: job, admin_rights: [sync]}
     grants:
       - {name: noc, principal_groups: [noc], device_groups: ["*"], role: operator}
       - {name: readers, principal_groups: [readers], device_groups: ["*"], role: read-only}

@@ -18,7 +18,7 @@ final class Slapd extends Daemon {
 
   final int startTlsPort = freePort();
 
-  /** Of this run, under a name that the certificate lacks. */
+  /** Of this run, under a name that is none of the certificate's alternative names. */
   List<String> misnamed;
 
   private final Certificates certificates;

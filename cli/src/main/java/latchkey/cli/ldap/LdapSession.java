@@ -48,7 +48,8 @@ final class LdapSession implements AutoCloseable {
     options.setConnectTimeoutMillis(CONNECT_TIMEOUT_MS);
     options.setResponseTimeoutMillis(ANSWER_TIMEOUT_MS);
     options.setUseSynchronousMode(true);
-    options.setSSLSocketVerifier(new HostNameSSLSocketVerifier(true));
+    // RFC 6125 §6.4.4: the CN of a certificate with alternative names is no host name.
+    options.setSSLSocketVerifier(new HostNameSSLSocketVerifier(true, false));
     boolean startsTls = file.url().getScheme().equals("ldap");
     int port = file.url().getPort() >= 0 ? file.url().getPort() : startsTls ? 389 : 636;
     connection =

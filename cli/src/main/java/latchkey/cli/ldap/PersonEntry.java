@@ -23,6 +23,8 @@ record PersonEntry(Entry entry, LdapSyncFile file) {
   private static final String FLAGS = "userAccountControl";
   private static final String EXPIRES = "accountExpires";
   private static final String LOCKED_AT = "pwdAccountLockedTime";
+  private static final String STARTS = "pwdStartTime";
+  private static final String ENDS = "pwdEndTime";
   private static final String INACTIVE = "nsAccountLock";
   private static final int DISABLED = 2;
 
@@ -45,6 +47,8 @@ record PersonEntry(Entry entry, LdapSyncFile file) {
             FLAGS,
             EXPIRES,
             LOCKED_AT,
+            STARTS,
+            ENDS,
             INACTIVE)
         .distinct()
         .toArray(String[]::new);
@@ -53,7 +57,9 @@ record PersonEntry(Entry entry, LdapSyncFile file) {
   boolean isEnabled(Instant now) throws LDAPException {
     if (!file.isActiveDirectory()) {
       return !entry.hasAttributeValue(LOCKED_AT, FOR_GOOD)
-          && !entry.hasAttributeValue(INACTIVE, "true");
+          && !entry.hasAttributeValue(INACTIVE, "true")
+          && !timeOf(STARTS, Instant.MIN).isAfter(now)
+          && timeOf(ENDS, Instant.MAX).isAfter(now);
     }
     Long flags = entry.getAttributeValueAsLong(FLAGS);
     if (flags == null) {
@@ -74,6 +80,15 @@ record PersonEntry(Entry entry, LdapSyncFile file) {
         valueOf(file.nameAttribute()),
         groups,
         file.issuer().isPresent() ? valueOf(file.subjectAttribute()) : null);
+  }
+
+  /** The library cannot read the year 0, which admins write for "long ago". */
+  private Instant timeOf(String attribute, Instant ifNone) {
+    if (!entry.hasAttribute(attribute)) {
+      return ifNone;
+    }
+    var time = entry.getAttributeValueAsDate(attribute);
+    return time == null ? Instant.MIN : time.toInstant();
   }
 
   /** Null unless there is exactly one, since values have no order. */

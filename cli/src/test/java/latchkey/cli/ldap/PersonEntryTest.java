@@ -17,26 +17,46 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Entries as Active Directory gives them. */
+/** Entries as each kind of directory gives them. */
 class PersonEntryTest {
-  private static final LdapSyncFile FILE =
-      new LdapSyncFile(
-          "job",
-          URI.create("ldaps://dc"),
-          Optional.empty(),
-          "",
-          Path.of(""),
-          true,
-          "",
-          "",
-          "sAMAccountName",
-          "objectGUID",
-          Map.of(),
-          Optional.of("https://sso"),
-          "objectGUID");
-
   private final Entry entry = new Entry("cn=alice");
-  private final PersonEntry person = new PersonEntry(entry, FILE);
+  private final PersonEntry person = new PersonEntry(entry, file(true));
+
+  private static LdapSyncFile file(boolean isActiveDirectory) {
+    return new LdapSyncFile(
+        "job",
+        URI.create("ldaps://dc"),
+        Optional.empty(),
+        "",
+        Path.of(""),
+        isActiveDirectory,
+        "",
+        "",
+        "sAMAccountName",
+        "objectGUID",
+        Map.of(),
+        Optional.of("https://sso"),
+        "objectGUID");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "pwdAccountLockedTime,000001010000Z,false",
+    "pwdAccountLockedTime,20260101000000Z,true",
+    "nsAccountLock,TRUE,false",
+    "pwdEndTime,20260531235959Z,false",
+    "pwdEndTime,202606010100+0200,false",
+    "pwdEndTime,000001010000Z,false",
+    "pwdEndTime,20260601000001Z,true",
+    "pwdStartTime,20260601000001Z,false",
+    "pwdStartTime,20260531235959Z,true"
+  })
+  void openLdapDisablesByALockOrByTime(String attribute, String value, boolean enabled)
+      throws LDAPException {
+    entry.addAttribute(attribute, value);
+    assertThat(new PersonEntry(entry, file(false)).isEnabled(Instant.parse("2026-06-01T00:00:00Z")))
+        .isEqualTo(enabled);
+  }
 
   @ParameterizedTest
   @CsvSource({

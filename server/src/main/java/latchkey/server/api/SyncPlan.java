@@ -48,6 +48,7 @@ final class SyncPlan {
 
   private final Estate before;
   private final SyncScope scope;
+  private final boolean givesIdentities;
   private final Predicate<String> mayBeLocked;
   private final List<Edit> edits = new ArrayList<>();
   private final Set<String> named = new LinkedHashSet<>();
@@ -68,6 +69,7 @@ final class SyncPlan {
   SyncPlan(SyncRequest request, Estate before, Predicate<String> mayBeLocked) {
     this.before = before;
     this.mayBeLocked = mayBeLocked;
+    givesIdentities = request.issuer() != null;
     scope = scopeOf(Names.principal(Specs.required(request.job(), "job")));
     Map<Person, Optional<Principal>> people = match(peopleIn(request));
     List<Principal> all = before.accounts().values().map(Account::principal).toList();
@@ -83,7 +85,6 @@ final class SyncPlan {
             .filter(it -> !staying.contains(it.name()))
             .sorted(Comparator.comparing(Principal::name))
             .toList();
-    checkRemovals(request, (int) leavers.stream().filter(it -> !isBare(it)).count(), kept.size());
     leavers.forEach(this::remove);
     people.forEach(
         (person, old) -> old.ifPresentOrElse(it -> update(person, it), () -> add(person)));
@@ -93,15 +94,27 @@ final class SyncPlan {
     differences =
         new Differences(
             before, editor.done(), kind -> kind == RecordKind.PRINCIPAL ? named : Set.of());
-    revoked = editor.ended().stream().map(Subject::id).distinct().toList();
+    List<Subject> ended = editor.ended().stream().distinct().toList();
+    revoked = ended.stream().map(Subject::id).toList();
+    checkRevocations(
+        request, (int) ended.stream().filter(it -> !isBare(it.principal())).count(), kept.size());
   }
 
   List<Edit> edits() {
     return edits;
   }
 
+  /** It names the job, so a run is overtaken by any later one of that job, and by no other's. */
   Footprint footprint() {
-    return new Footprint(List.of(Footprint.Named.many(Footprint.Kind.PRINCIPAL)));
+    var names = new LinkedHashSet<>(List.of(scope.job().name()));
+    for (Edit edit : edits) {
+      if (edit instanceof Edit.PutPrincipal(Principal engineer)) {
+        names.add(engineer.name());
+      } else if (edit instanceof Edit.RemovePrincipal(String name)) {
+        names.add(name);
+      }
+    }
+    return new Footprint(Footprint.Named.all(Footprint.Kind.PRINCIPAL, names).toList());
   }
 
   Diff diff() {
@@ -167,6 +180,7 @@ final class SyncPlan {
         name,
         groups,
         Optional.ofNullable(given.subject())
+            .filter(SsoIdentity::fits)
             .map(it -> new SsoIdentity(Specs.required(issuer, "issuer"), it)));
   }
 
@@ -199,19 +213,21 @@ final class SyncPlan {
     return matched;
   }
 
-  /** A directory that hides people from its reader reports no error. */
-  private void checkRemovals(SyncRequest request, int leaving, int kept) {
-    boolean isMuch =
-        ChangePlan.isMuch(leaving, kept) || (leaving > 0 && request.people().isEmpty());
+  /**
+   * A directory that hides people or attributes from its reader reports no error. A slip in the
+   * file can give everybody another name or identity, which revokes them just as leaving does.
+   */
+  private void checkRevocations(SyncRequest request, int ended, int kept) {
+    boolean isMuch = ChangePlan.isMuch(ended, kept) || (ended > 0 && request.people().isEmpty());
     if (isMuch && !Boolean.TRUE.equals(request.confirmRemovals())) {
-      String count = "%d of the %d".formatted(leaving, kept);
+      String count = "%d of the %d".formatted(ended, kept);
       if (!request.dryRun()) {
         throw Refused.invalid(
-            "The sync would remove "
+            "The sync would revoke "
                 + count
-                + " engineers that it keeps. If they have left, add --confirm-removals (in the API, confirm_removals). Nothing was changed.");
+                + " engineers that it keeps. If they have left, or have new names or identities, add --confirm-removals (in the API, confirm_removals). Nothing was changed.");
       }
-      warn("So many leave that the sync needs --confirm-removals", count);
+      warn("So many are revoked that the sync needs --confirm-removals", count);
     }
   }
 
@@ -224,7 +240,7 @@ final class SyncPlan {
     if (!mayBeLocked.test(leaver.name())) {
       edits.add(new Edit.RemovePrincipal(leaver.name()));
       vacated.add(leaver.name());
-    } else if (!isBare(leaver)) {
+    } else if (!isBare(leaver.name())) {
       edits.add(new Edit.RemovePrincipal(leaver.name()));
       edits.add(new Edit.PutPrincipal(bare(leaver.name(), leaver.synced())));
     }
@@ -286,16 +302,23 @@ final class SyncPlan {
     }
   }
 
+  /** A subject that is no longer this person's alone would let somebody else sign in as them. */
   private Optional<SsoIdentity> identityOf(Person person, Principal old) {
-    SsoIdentity wanted = person.sso().orElse(null);
-    if (wanted == null || person.sso().equals(old.sso())) {
+    if (!givesIdentities) {
       return old.sso();
     }
-    if (scope.hasMoreThanItGives(old)) {
+    SsoIdentity wanted = person.sso().orElse(null);
+    if (wanted == null || contested.contains(wanted)) {
+      warn(
+          "Engineers who have no 'sso', because their subject is missing, not valid or shared",
+          old.name());
+    } else if (person.sso().equals(old.sso())) {
+      return old.sso();
+    } else if (scope.hasMoreThanItGives(old)) {
       warn(
           "Engineers whose 'sso' only an admin may set, because they have rights or groups from one",
           old.name());
-    } else if (contested.contains(wanted) || holders.containsKey(wanted)) {
+    } else if (holders.containsKey(wanted)) {
       warn("Engineers who get no 'sso', because somebody else has their subject", old.name());
     } else {
       return person.sso();
@@ -309,9 +332,10 @@ final class SyncPlan {
         && (before.accounts().get(name) == null || vacated.contains(name));
   }
 
-  private boolean isBare(Principal engineer) {
-    return new Account(bare(engineer.name(), engineer.synced()), Optional.empty(), List.of())
-        .equals(before.accounts().get(engineer.name()));
+  private boolean isBare(String name) {
+    Account account = requireNonNull(before.accounts().get(name));
+    return account.enrolment().isEmpty()
+        && account.principal().equals(bare(name, account.principal().synced()));
   }
 
   /** Nobody can sign in as it. */

@@ -15,14 +15,21 @@ import latchkey.api.Diff;
 import latchkey.api.SyncRequest;
 import latchkey.model.AdminRight;
 import latchkey.model.Authority;
+import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
 import latchkey.model.Marks;
+import latchkey.model.Platform;
+import latchkey.model.PlatformProfile;
+import latchkey.model.Platforms;
+import latchkey.model.Prefix;
 import latchkey.model.Principal;
 import latchkey.model.SsoIdentity;
 import latchkey.model.Synced;
 import latchkey.server.api.http.Rejection;
+import latchkey.wire.Bytes;
+import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -152,6 +159,93 @@ class SyncPlanTest {
   }
 
   @Test
+  void aSubjectThatIsTakenFromAnEngineerSignsNobodyInAsThem() {
+    sync(known("alice", "badge-7"), known("bob", "badge-8"));
+
+    Diff diff = sync(known("alice", null), known("bob", "badge-7"));
+
+    assertThat(stored("alice").sso()).isEmpty();
+    assertThat(diff.revoked()).contains("principal:alice");
+    sync(known("alice", null), known("bob", "badge-7"));
+    assertThat(stored("bob").sso()).contains(new SsoIdentity(ISSUER, "badge-7"));
+  }
+
+  @Test
+  void norDoesOneThatSomebodyElseHasToo() {
+    sync(known("alice", "badge-7"));
+    sync(known("alice", "badge-7"), known("bob", "badge-7"));
+    assertThat(List.of(stored("alice"), stored("bob"))).allMatch(it -> it.sso().isEmpty());
+  }
+
+  @Test
+  void aSyncWithNoIssuerLeavesIdentitiesAlone() {
+    sync(known("alice", "badge-7"));
+    assertThat(syncFrom(null, List.of(known("alice", null))).entries()).isEmpty();
+  }
+
+  @Test
+  void aSubjectThatIsNotValidHoldsUpNoLeaver() {
+    sync(known("alice", "badge-7"));
+
+    Diff diff = sync(known("bob", "badge-8\n"), known("carol", "x".repeat(256)), known("dan", ""));
+
+    assertThat(diff.revoked()).containsExactly("principal:alice");
+    assertThat(diff.warnings()).singleElement().asString().contains("bob", "carol", "dan");
+  }
+
+  @Test
+  void revokingEverybodyByAnotherIssuerNameOrSubjectNeedsAConfirmation() {
+    var all = IntStream.range(0, 20).mapToObj(n -> known("p" + n, "s" + n)).toList();
+    syncFrom(ISSUER, all);
+    var renamed =
+        all.stream()
+            .map(it -> new SyncRequest.Person(it.id(), "x" + it.name(), it.groups(), it.subject()))
+            .toList();
+    var hidden = all.stream().map(it -> known(it.name(), null)).toList();
+
+    assertThatThrownBy(() -> syncFrom(ISSUER + "/", all)).hasMessageContaining("20 of the 20");
+    assertThatThrownBy(() -> syncFrom(ISSUER, renamed)).hasMessageContaining("20 of the 20");
+    assertThatThrownBy(() -> syncFrom(ISSUER, hidden)).hasMessageContaining("20 of the 20");
+  }
+
+  @Test
+  void aLockedLeaverIsRevokedOnceThoughItsRecordHasARank() {
+    var eos = Platforms.SHIPPED.get("eos");
+    var narrow = Platform.plain("narrow", Platform.NXOS.lineKind(), 16);
+    var secrets = List.of(new Bytes(new byte[1]));
+    edit(
+        new Edit.PutPlatform(
+            new PlatformProfile(
+                narrow,
+                eos.title(),
+                eos.known(),
+                eos.notes(),
+                eos.wording(),
+                eos.grammar(),
+                eos.replies(),
+                eos.junosPatterns(),
+                eos.netconfAtFullPrivilege(),
+                eos.lowestPrivilege())),
+        new Edit.PutDevice(
+            new Device(
+                "d",
+                Prefix.parse("192.0.2.1"),
+                narrow,
+                "west",
+                List.of(),
+                secrets,
+                true,
+                0,
+                false)));
+    sync(known("alice", "a"), known("bob", "b"));
+    locked.add("alice");
+    assertThat(sync(known("bob", "b")).revoked()).containsExactly("principal:alice");
+    assertThat(estate.accounts().get("alice").rank()).isPositive();
+
+    assertThat(sync(known("bob", "b")).revoked()).isNull();
+  }
+
+  @Test
   void theDirectoryItselfRefusesWhatIsBeyondTheRight() {
     sync(person("1", "alice", "noc"));
     Principal alice = stored("alice");
@@ -238,24 +332,30 @@ class SyncPlanTest {
   }
 
   private Diff sync(SyncRequest.Person... people) {
+    return syncFrom(ISSUER, List.of(people));
+  }
+
+  private Diff syncFrom(String issuer, List<SyncRequest.Person> people) {
     var plan =
         new SyncPlan(
-            new SyncRequest("id", false, JOB, ISSUER, List.of(people), null),
-            estate,
-            locked::contains);
+            new SyncRequest("id", false, JOB, issuer, people, null), estate, locked::contains);
     Authority.of(estate, JOB).checkMayEdit(plan.edits().stream(), Marks.NONE);
     edit(plan.edits().toArray(Edit[]::new));
     return plan.diff();
   }
 
   private void edit(Edit... edits) {
-    var editor = new EstateEditor(estate);
+    var editor = new EstateEditor(estate, Level.NEWEST);
     List.of(edits).forEach(editor::apply);
     estate = editor.done();
   }
 
   private static SyncRequest.Person person(String id, String name, String group) {
     return new SyncRequest.Person(id, name, List.of(group), id);
+  }
+
+  private static SyncRequest.Person known(String name, String subject) {
+    return new SyncRequest.Person(name, name, List.of("noc"), subject);
   }
 
   private Principal stored(String name) {
