@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class Drainer {
   private static final Duration GAP = Duration.ofSeconds(1);
 
+  /** A server may be this far behind (P6), and still ask the region that is about to go off. */
+  private static final Duration UNTIL_ALL_KNOW = Duration.ofSeconds(2);
+
   private final Client client;
   private final String credential;
   private final DrainRequest request;
@@ -32,7 +35,7 @@ public final class Drainer {
     this.progress = progress;
   }
 
-  /** Returns once every device has moved. */
+  /** Returns once every device has moved, and a drained region may be switched off. */
   public DrainReply run(Duration limit) throws InterruptedException {
     long endNs = System.nanoTime() + limit.toNanos();
     while (true) {
@@ -42,6 +45,9 @@ public final class Drainer {
                   ? client.drain(credential, request)
                   : client.drainOf(credential, request.region()));
       if (reply != null && hasFinished(reply)) {
+        if (!reply.lost() && !request.to().equals(request.region())) {
+          Thread.sleep(UNTIL_ALL_KNOW);
+        }
         return reply;
       } else if (System.nanoTime() - endNs >= 0) {
         throw new IllegalStateException(

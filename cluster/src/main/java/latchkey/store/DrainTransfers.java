@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  * The part of a shard's state by which devices leave for another region, and arrive from one.
  *
  * <p>The fence is that of {@link Transfers}: the entry that brings a step's beginning to the sender
- * also packs its lines and unspent tokens, and the receiver decides nothing about them before it
- * has the last parcel. Where a region is called lost there is no fence, and both sides may serve.
- * No token moves then, and names alone keep revoked shells out.
+ * also packs its lines and unspent tokens, with copies of receipts, and the receiver decides
+ * nothing about them before it has the last parcel. Where a region is called lost there is no
+ * fence, and both sides may serve. No token moves then, and names alone keep revoked shells out.
  */
 final class DrainTransfers {
   private static final Codec<Parcel> PARCELS = Codec.of(Parcel.class);
@@ -190,6 +190,7 @@ final class DrainTransfers {
         parcel.leftAtMs() < Math.max(forgotAtMs, named().terms().loss().lastEndOfTokensMs());
     tokens.takeBack(parcel.tokens());
     tokens.adopt(inDoubt ? List.of() : parcel.tokens(), parcel.newestMint());
+    tokens.adoptReceipts(parcel.receipts(), nowMs - parcel.leftAtMs());
     named().share(parcel.terms().loss().endingNoTokens());
     for (Entry entry : parcel.entries()) {
       named().book.merge(entry, regionOf(entry.line()) == due.region(), inDoubt, nowMs);
@@ -239,6 +240,7 @@ final class DrainTransfers {
           Parcel.pack(
               label,
               tokens.sendAbroad(tokensOf(drain, leaving), drain.receiverOf(step), label),
+              drain.isAway() ? tokens.receiptsFor(drain.turnOf(step), drain.turns()) : List.of(),
               tokens.newestMint(),
               named().remove(leaving, line -> goesWith(drain, regionOf(line))),
               named().terms(),

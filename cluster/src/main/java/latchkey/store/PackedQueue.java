@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import latchkey.model.Digest;
 import latchkey.wire.Codec;
 import latchkey.wire.FrozenPart;
@@ -56,9 +57,20 @@ final class PackedQueue<T, O> {
 
   @Nullable T get(Digest key) {
     int place = placeOf(key);
-    if (place < 0) {
-      return null;
-    }
+    return place < 0 ? null : valueAt(place);
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** This many values, after the {@code skipped} oldest ones. */
+  List<T> values(int skipped, int count) {
+    int start = (int) (first % PAGE_SIZE) + skipped;
+    return IntStream.range(start, start + count).mapToObj(this::valueAt).toList();
+  }
+
+  private T valueAt(int place) {
     Page<O> page = pages.get(place / PAGE_SIZE);
     int at = place % PAGE_SIZE;
     return codec.decode(Arrays.copyOfRange(page.bytes, page.offsets[at], page.offsets[at + 1]));

@@ -9,7 +9,7 @@ import latchkey.store.shells.Cargo;
 import latchkey.wire.Since;
 
 /**
- * One page of what moves in a step of a growth.
+ * One page of what moves in a step of a growth or a drain.
  *
  * @param leftAtMs the sender's time when the devices left
  * @param newestMint the sender's then, since tokens and lines go on with the numbers that they have
@@ -23,20 +23,27 @@ record Parcel(
     Cargo.Terms terms,
     List<Tokens.Unspent> tokens,
     Cargo cargo,
-    @Since(5) List<Entry> entries) {
+    @Since(5) List<Entry> entries,
+    @Since(5) List<Tokens.Receipt> receipts) {
   private static final int TOKENS_PER_PARCEL = 2000;
+
+  /** One may hold 4 KB of RADIUS attributes. */
+  private static final int RECEIPTS_PER_PARCEL = 200;
 
   /** Tokens go first, since a line may be let go once no older token is left. */
   static List<Parcel> pack(
       Growth.Step step,
       List<Tokens.Unspent> unspent,
+      List<Tokens.Receipt> receipts,
       long newestMint,
       List<Lines.Freight.Load> loads,
       Cargo.Terms terms,
       long nowMs) {
     List<List<Tokens.Unspent>> lots =
         unspent.stream().gather(Gatherers.windowFixed(TOKENS_PER_PARCEL)).toList();
-    int firstLoad = Math.max(0, lots.size() - 1);
+    List<List<Tokens.Receipt>> bundles =
+        receipts.stream().gather(Gatherers.windowFixed(RECEIPTS_PER_PARCEL)).toList();
+    int firstLoad = Math.max(0, Math.max(lots.size(), bundles.size()) - 1);
     int count = firstLoad + loads.size();
     return IntStream.range(0, count)
         .mapToObj(
@@ -51,7 +58,8 @@ record Parcel(
                   terms,
                   at < lots.size() ? lots.get(at) : List.of(),
                   load.cargo(),
-                  load.entries());
+                  load.entries(),
+                  at < bundles.size() ? bundles.get(at) : List.of());
             })
         .toList();
   }

@@ -65,7 +65,7 @@ final class Tokens {
    *
    * @param sent the request again, as its {@link Sender} has it
    */
-  private record Receipt(
+  record Receipt(
       Digest hash,
       Digest request,
       String tokenId,
@@ -86,6 +86,21 @@ final class Tokens {
       boolean refusedBefore = copy.filter(misused::contains).isPresent();
       return Redemption.refused(
           refusedBefore ? Refusal.UNKNOWN_TOKEN : Refusal.ALREADY_USED, tokenId);
+    }
+
+    Receipt laterBy(long ms) {
+      return new Receipt(
+          hash,
+          request,
+          tokenId,
+          refusal,
+          privilege,
+          decidedAtMs + ms,
+          sent,
+          misused,
+          freeNumber,
+          attributes,
+          origin);
     }
 
     Redemption redemption(boolean resend, Optional<LineSummary> line) {
@@ -134,6 +149,9 @@ final class Tokens {
   private PackedQueue<Receipt, Holdings.Held> receipts = new PackedQueue<>(RECEIPTS);
   private final SequencedMap<Digest, Forwarded> forwarded = new LinkedHashMap<>();
   private long lastNumber;
+
+  /** The drain that is under way has taken copies of this many of the oldest receipts. */
+  private int receiptsCopied;
 
   Tokens(Home home, Supplier<Lines> lines) {
     this.home = home;
@@ -210,7 +228,9 @@ final class Tokens {
 
   void expire(long nowMs, int budget) {
     Oldest.drop(unspent, token -> token.expiresAtMs() <= nowMs, budget, token -> count(token, -1));
+    int before = receipts.size();
     receipts.expire(nowMs, budget, held -> receiptsHeld.add(held, -1));
+    receiptsCopied = Math.max(0, receiptsCopied - (before - receipts.size()));
     Oldest.drop(forwarded, token -> token.untilMs() <= nowMs, budget, _ -> {});
   }
 
@@ -231,6 +251,27 @@ final class Tokens {
   /** Gives up these unspent tokens to a shard of another region. */
   List<Unspent> sendAbroad(Predicate<Unspent> which, Layout.Shard shard, Growth.Step step) {
     return forward(dropIf(which), shard.number(), step, Optional.of(shard));
+  }
+
+  /**
+   * Copies of receipts for one of a drain's steps from this shard: an even share of those that have
+   * yet to go, so that no step is long and the last leaves none behind.
+   */
+  List<Receipt> receiptsFor(int turn, int turns) {
+    int skipped = turn == 0 ? 0 : receiptsCopied;
+    int count = Math.ceilDiv(receipts.size() - skipped, turns - turn);
+    receiptsCopied = turn == turns - 1 ? 0 : skipped + count;
+    return receipts.values(skipped, count);
+  }
+
+  /** Takes receipts that left their shard this long ago, by the two shards' clocks. */
+  void adoptReceipts(List<Receipt> theirs, long agoMs) {
+    for (Receipt receipt : theirs) {
+      if (!receipts.contains(receipt.hash())) {
+        forwarded.remove(receipt.hash());
+        keepRestored(receipt.laterBy(agoMs));
+      }
+    }
   }
 
   /** Stops passing on the requests of these, in case they once left this shard. */
@@ -425,7 +466,8 @@ final class Tokens {
         FrozenPart.ofLongs(lastNumber),
         FrozenPart.of(UNSPENT, unspent.values()),
         receipts.freeze(),
-        FrozenPart.of(FORWARDED, forwarded.values()).onlyWith(Feature.GROWTH));
+        FrozenPart.of(FORWARDED, forwarded.values()).onlyWith(Feature.GROWTH),
+        FrozenPart.ofLongs(receiptsCopied).onlyWith(Feature.DRAINS));
   }
 
   void restore(DataInputStream in) throws IOException {
@@ -439,5 +481,6 @@ final class Tokens {
     if (Feature.GROWTH.isOnAt(mirror.level())) {
       FORWARDED.readEach(in, token -> forwarded.put(token.hash(), token));
     }
+    receiptsCopied = Feature.DRAINS.isOnAt(mirror.level()) ? (int) in.readLong() : 0;
   }
 }

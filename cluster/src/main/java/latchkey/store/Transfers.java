@@ -341,6 +341,7 @@ final class Transfers {
           Parcel.pack(
               growth.step(last),
               tokens.send(leaving, growth.receiverOf(last), growth.step(last)),
+              List.of(),
               tokens.newestMint(),
               freight().remove(leaving),
               freight().terms(),

@@ -102,12 +102,27 @@ public record Drain(
     return plan.to != plan.region;
   }
 
+  /** Whether the region has handed over every token and receipt that it had. */
+  public boolean hasLeftNothing() {
+    return isAway() && steps() > 0 && !isMoving();
+  }
+
   public boolean isLost() {
     return lostAt != 0;
   }
 
   public Layout.Shard senderOf(int step) {
     return new Layout.Shard(plan.from, step / plan.slices % plan.senders);
+  }
+
+  /** The number of steps that each sender has. */
+  public int turns() {
+    return plan.receivers * plan.slices;
+  }
+
+  /** How many of its sender's steps come before this one. */
+  public int turnOf(int step) {
+    return receiverOf(step).number() * plan.slices + step % plan.slices;
   }
 
   public Layout.Shard receiverOf(int step) {

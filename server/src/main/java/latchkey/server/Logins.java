@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import latchkey.consensus.Done;
 import latchkey.model.Digest;
@@ -111,19 +110,19 @@ public final class Logins {
             asker,
             startMs + Core.DEVICE_PATIENCE_MS - core.loop.monotonicMs(),
             named ->
-                whereverItIs(
-                    token,
-                    named.line(),
-                    record,
-                    (shard, deposit) ->
-                        redeem(
-                            shard,
-                            hash,
-                            request,
-                            named.line(),
-                            () -> senderOf(named, protocolId, attributes),
-                            deposit,
-                            startMs)))
+                new TokenSearch(
+                        core,
+                        token.shard(),
+                        shard ->
+                            redeem(
+                                core.shard(shard),
+                                hash,
+                                request,
+                                named.line(),
+                                () -> senderOf(named, protocolId, attributes),
+                                shard.equals(token.shard()) ? record : Deposit.NO_RECORD,
+                                startMs))
+                    .from(named.line().device(), startMs + Core.DEVICE_PATIENCE_MS))
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
@@ -131,25 +130,6 @@ public final class Logins {
                     StoreCommand.Redeem.depositId(hash), record, Refused.reasonOf(failure));
               }
             });
-  }
-
-  /**
-   * A drained region may be off, so the shard that has its tokens is asked first. One that has
-   * never had this token changes nothing.
-   */
-  private CompletableFuture<Redemption> whereverItIs(
-      Token token,
-      Line line,
-      Bytes record,
-      BiFunction<StoreClient, Bytes, CompletableFuture<Redemption>> ask) {
-    Layout layout = core.around.layout();
-    StoreClient named = core.shard(token.shard());
-    if (!layout.drains().hasLeft(token.shard().region())) {
-      return ask.apply(named, record);
-    }
-    return ask.apply(
-            core.shard(layout.homeIn(token.shard().region(), line.device())), Deposit.NO_RECORD)
-        .thenCompose(it -> it.tokenId().isEmpty() ? ask.apply(named, record) : completedFuture(it));
   }
 
   /** Read the lease first: the view at a request's arrival may be of any age. */

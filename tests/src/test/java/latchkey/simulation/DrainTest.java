@@ -7,6 +7,7 @@ import static latchkey.simulation.world.Outcome.NO_LOGIN;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Outcome.UNKNOWN_TOKEN;
 import static latchkey.simulation.world.Population.BACKUP;
 import static latchkey.simulation.world.Population.DEPLOY;
 import static latchkey.simulation.world.Population.ROUTER;
@@ -73,6 +74,37 @@ class DrainTest {
   }
 
   @InWorlds
+  void tokensThatWereSpentBeforeTheDrainAreAnsweredWhileTheRegionIsOff(long seed) {
+    begin(World.threeRegions(seed));
+    var signIn = west.signIn(BACKUP);
+    List<Shell> spent =
+        addManyDevices().stream().limit(30).map(it -> west.open(west.connect(signIn, it))).toList();
+
+    move(WEST, EAST);
+    switchOff(WEST);
+
+    for (Shell shell : spent) {
+      assertThat(east.redeem(shell).isYes()).isTrue();
+      assertThat(east.redeem(east.reuse(shell))).isEqualTo(ALREADY_USED);
+    }
+  }
+
+  @InWorlds
+  void soAreTokensThatHaveExpiredOrBeenForgotten(long seed) {
+    begin(World.threeRegions(seed, Map.of("token_lifetime", "20s")));
+    Shell forgotten = west.logIn(BACKUP, ROUTER);
+    Shell expired = west.connect(west.signIn(BACKUP), SWITCH);
+    world.runFor(ofSeconds(70));
+
+    move(WEST, EAST);
+    switchOff(WEST);
+    world.runFor(ofSeconds(6));
+
+    assertThat(east.redeem(east.reuse(forgotten))).isEqualTo(UNKNOWN_TOKEN);
+    assertThat(east.redeem(expired)).isEqualTo(UNKNOWN_TOKEN);
+  }
+
+  @InWorlds
   void aTokenThatGoesThereAndBackWorksOnce(long seed) {
     begin(World.threeRegions(seed));
     Shell early = west.connect(west.signIn(BACKUP), ROUTER);
@@ -129,15 +161,7 @@ class DrainTest {
   @InWorlds
   void norDoesOneUnderAFormerNameWhileDevicesMove(long seed) {
     begin(World.threeRegions(seed));
-    List<Device> many =
-        IntStream.range(1, 250)
-            .mapToObj(
-                it ->
-                    Population.device(
-                        "edge-" + it, Prefix.parse("10.9.0." + it), WEST, Platform.IOS))
-            .toList();
-    assertThat(west.apply(many.stream().map(Edit.PutDevice::new).toArray(Edit[]::new)))
-        .isEqualTo(SAVED);
+    List<Device> many = addManyDevices();
     var thief = west.signIn(BACKUP);
     assertThat(admin().order(WEST, EAST, false).awaitYes()).isEmpty();
     world.runUntil(() -> admin().moving().done() > 0);
@@ -257,6 +281,20 @@ class DrainTest {
     world = serving;
     west = world.region(WEST);
     east = world.region(EAST);
+  }
+
+  private List<Device> addManyDevices() {
+    List<Device> many =
+        IntStream.range(1, 250)
+            .mapToObj(
+                it ->
+                    Population.device(
+                        "edge-" + it, Prefix.parse("10.9.0." + it), WEST, Platform.IOS))
+            .toList();
+    assertThat(west.apply(many.stream().map(Edit.PutDevice::new).toArray(Edit[]::new)))
+        .isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    return many;
   }
 
   private Drainage admin() {

@@ -1,0 +1,27 @@
+# Spent tokens of a drained region
+
+## The problem
+
+`DrainIT` failed in CI on 1 of 533 repeated redemptions. A token was spent in west, and shown again 6 s after west had been drained and switched off. It got `no_store` after 1.8 s.
+Unspent tokens moved in a drain, but receipts stayed, and the manual said so. The test passed only when no repeat happened to straddle the drain.
+A device takes an error for a dead server, so a mistyped or expired token had the same cost.
+
+## Options
+
+| Option | Judgement |
+|---|---|
+| Excuse it in the checker | No. A planned drain should cost nothing |
+| Refuse whatever the new home does not know | No. A resend of an accepted login would change its answer (P2) |
+| Have `drain` wait 65 s, until the receipts have expired | No. It slows every drain, and expired tokens would still need an answer |
+| Move each receipt with its device | No. Receipts are packed by age, so every step would decode all of them |
+| Copy an even share of the remaining receipts in each step | Built. A receipt is final, so a copy is as good as the original |
+
+A copy may thus lie on any shard of the host. `TokenSearch` asks the device's shard first, and the others only if that one knows nothing.
+A token is unknown once its own shard says so, or once all shards outside its region do and the directory's majority confirms that the drain still stands. Without that last check, a server that had missed an `undrain` would refuse a good new token.
+
+`drain` also returns 2 s after its last step, since a server may be that far behind and still ask the old home. The drill uses the same code, so it switches the region off 2 s later than before. The failing request came 6 s after, and the simulated test has no such wait.
+
+## What is left
+
+- A lost region hands nothing over, so its tokens still get an error.
+- The cost of the copies at the peak has not been measured.

@@ -1,0 +1,82 @@
+package latchkey.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import latchkey.model.Drain;
+import latchkey.model.Layout;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.store.Redemption;
+
+/**
+ * Takes a redemption to the shard that has its token or receipt. That is the one which the token
+ * names, unless its region is drained, and may then be switched off. Any shard may be asked, since
+ * one that has never had the token changes nothing.
+ */
+record TokenSearch(
+    Core core, Layout.Shard named, Function<Layout.Shard, CompletableFuture<Redemption>> ask) {
+  CompletableFuture<Redemption> from(String device, long deadlineMs) {
+    Layout layout = core.around.layout();
+    if (layout.keeperOf(named.region(), device) == named.region()) {
+      return ask.apply(named);
+    }
+    Layout.Shard likely = layout.homeIn(named.region(), device);
+    return core.failingAfter(
+        deadlineMs - core.loop.monotonicMs(),
+        Refusal.NO_STORE,
+        ask.apply(likely)
+            .thenCompose(it -> isFound(it) ? completedFuture(it) : beyond(likely, layout)));
+  }
+
+  /** The token is unknown once the named shard says so, or all shards outside its region do. */
+  private CompletableFuture<Redemption> beyond(Layout.Shard asked, Layout layout) {
+    Drain drain = layout.drains().of(named.region());
+    if (drain == null || !drain.hasLeftNothing()) {
+      return ask.apply(named);
+    }
+    var result = new CompletableFuture<Redemption>();
+    var outside = new ArrayList<CompletableFuture<?>>();
+    outside.add(requireStill(drain));
+    for (Layout.Shard shard : layout.shards()) {
+      if (shard.region() != named.region() && !shard.equals(asked)) {
+        outside.add(ask.apply(shard).thenApply(it -> isFound(it) && result.complete(it)));
+      }
+    }
+    CompletableFuture.allOf(
+            ask.apply(named).thenApply(result::complete),
+            CompletableFuture.allOf(outside.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> result.complete(Redemption.refused(Refusal.UNKNOWN_TOKEN, ""))))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                result.completeExceptionally(failure);
+              }
+            });
+    return result;
+  }
+
+  /** A refusal is final, and a region that has its devices back may have minted the token since. */
+  private CompletableFuture<Boolean> requireStill(Drain drain) {
+    return core.loop.call(
+        () ->
+            core.directory
+                .checkMajority()
+                .thenCompose(
+                    majority ->
+                        core.progress.await(
+                            () -> core.mirror.index() >= majority.index(), Core.HOLD_MS))
+                .thenCompose(
+                    current ->
+                        current && drain.equals(core.view().drains().of(drain.region()))
+                            ? completedFuture(true)
+                            : failedFuture(new Refused(Refusal.NO_STORE))));
+  }
+
+  private static boolean isFound(Redemption answer) {
+    return !answer.tokenId().isEmpty();
+  }
+}
