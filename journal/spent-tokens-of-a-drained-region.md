@@ -25,3 +25,10 @@ A token is unknown once its own shard says so, or once all shards outside its re
 
 - A lost region hands nothing over, so its tokens still get an error.
 - The cost of the copies at the peak has not been measured.
+- West was drained to central, undrained, drained to east and switched off, all within 45 s. 17 redemptions then got an error, 2 of them resends of accepted logins. No token worked twice.
+  The likely cause, from reading alone: central still passes the tokens that it gave back on to west, and nothing leads on from there to east.
+
+## What the runs showed
+
+A check from outside on a lab had 11 failed resends before the change, and none after it with the same plan and seed. Errors in a plain drain fell from 30 to 0 of 907.
+Seed 374000106 of `--draining` is clean. That does not show that its P2 failure is mended, since any change to the logic gives a seed another run.
