@@ -45,6 +45,39 @@ class Judge:
                     if row["end"] < decided[0]["t"] + 60:
                         self.case("P2 a resend agrees", row["got"] == decided[0]["got"], row)
 
+    def sign_ons(self):
+        attempts = defaultdict(list)
+        marks = {it.get("user"): it for it in self.rows["revoke"]}
+        for row in self.rows["sign_on"]:
+            attempts[row["state"]].append(row)
+            mark, is_refused = marks.get(row["user"]), row["got"] != "yes"
+            if row["user"] == "stranger":
+                self.case("SSO a stranger is refused", is_refused, row)
+            if mark and mark["got"] == "saved" and mark["end"] < row["t"]:
+                if not any(it["got"] == "yes" for it in attempts[row["state"]][:-1]):
+                    self.case("SSO a revocation ends an attempt", is_refused, row)
+            for cut in self.during(row, "cut") if row["at"] == "west" else ():
+                if cut["t"] + 2 < row["t"] and row["end"] < cut["end"] - 1:
+                    self.case("SSO a cut region refuses", is_refused, row)
+        rightful = list(self.rows["attempt"])
+        for rows in attempts.values():
+            won = [it for it in rows if it["got"] == "yes"]
+            if len({it["request"] for it in rows}) > 1:
+                self.case("SSO works once", len({it["request"] for it in won}) < 2, rows[0])
+            for row in won[1:]:
+                self.case("SSO a retry gets the same sign-in", row["id"] == won[0]["id"], row)
+            rightful += [it for it in rows if it["request"] == (won or rows)[0]["request"]]
+        for row in rightful + self.rows["proof"]:
+            mark = marks.get(row.get("user", ""))
+            if row.get("user") == "stranger" or (mark and mark["t"] < row["end"]):
+                continue
+            is_away = row["at"] == "west" and self.during(row, "cut", "off", "server off", after=3)
+            lacks_provider = row["op"] != "sign_on" and self.during(row, "provider off")
+            rule = (
+                "~ {}: a part is away" if is_away or lacks_provider else "SSO a good {} is served"
+            )
+            self.case(rule.format(row["op"]), row["got"] == "yes", row)
+
     def revocations(self):
         for row in self.rows["command"]:
             mark = self.marks.get(row["id"])
@@ -118,18 +151,21 @@ class Judge:
             for key in ("token", "sign_in", "command", "request_id")
             if it.get("outcome", "ok") in ("ok", "saved")
         }
-        for op in ("sign_in", "mint", "redeem", "account", "revoke"):
+        for op in ("sign_in", "sign_on", "mint", "redeem", "account", "revoke"):
             for row in self.rows[op]:
                 if row["got"] in ("yes", "saved"):
                     key = op, row["id"]
                     if op == "account":
                         key = op, "show " + row["request"]
+                    elif op == "sign_on":
+                        key = "sign_in", row["id"]
                     elif op == "revoke":
                         key = "change", row["request"]
                     self.case(f"P13 each {op} has its record", key in kept, row)
 
     def report(self):
         self.tokens()
+        self.sign_ons()
         self.revocations()
         self.service()
         if (self.folder / "audit.json").exists():

@@ -23,6 +23,7 @@ import blackbox
 import core_kit
 import traffic
 import trail
+from sign_ons import SignOns
 from users import Users
 
 
@@ -203,6 +204,25 @@ class Round:
             for batch in range(4):
                 self.add_devices(batch)
 
+    def plan_sso(self):
+        for fault in (self.pause, self.kill):
+            fault(self.leader("directory"))
+            time.sleep(4)
+        self.revive()
+        with self.span("provider off", "all"):
+            self.users.provider.is_down = True
+            with self.span("server off"):
+                self.kill("west-server-0")
+                time.sleep(1)
+                self.revive()
+            self.users.provider.is_down = False
+        time.sleep(8)
+        with self.cut():
+            time.sleep(12)
+        time.sleep(10)
+        with self.off():
+            time.sleep(8)
+
     def move(self, name):
         """Gives a member a new port and an empty disk, and every process new certificates."""
         self.kill(name)
@@ -239,7 +259,7 @@ def main(folder, plan, seed, rate="8"):
     options = "--brief --servers 1 --wan-rtt 80ms --devices 2400 --region-share 3,1,1 --jobs 700"
     options += " --set staleness_ceiling=20s" * (plan == "drain")
     with blackbox.Lab(*options.split()) as lab, open(out / "record.jsonl", "w", 1) as file:
-        users = Users(lab, file, float(rate))
+        users = (SignOns if plan == "sso" else Users)(lab, file, float(rate))
         users.start()
         try:
             time.sleep(12)
