@@ -158,6 +158,15 @@ class Round:
             self.kill(self.leader("west-store-0"))
         self.revive()
 
+    def plan_twice(self):
+        """Tokens and receipts move three times within their lives, and west then goes off."""
+        for to in ("central", "west", "east"):
+            with self.moving(to):
+                pass
+            time.sleep(3)
+        with self.off():
+            time.sleep(12)
+
     def come_back(self):
         time.sleep(14)
         with self.moving("west") as reach:
