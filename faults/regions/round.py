@@ -23,6 +23,7 @@ import blackbox
 import core_kit
 import traffic
 import trail
+from sign_ons import SignOns
 from users import Users
 
 
@@ -157,6 +158,15 @@ class Round:
             self.kill(self.leader("west-store-0"))
         self.revive()
 
+    def plan_twice(self):
+        """Tokens and receipts move three times within their lives, and west then goes off."""
+        for to in ("central", "west", "east"):
+            with self.moving(to):
+                pass
+            time.sleep(3)
+        with self.off():
+            time.sleep(12)
+
     def come_back(self):
         time.sleep(14)
         with self.moving("west") as reach:
@@ -203,6 +213,25 @@ class Round:
             for batch in range(4):
                 self.add_devices(batch)
 
+    def plan_sso(self):
+        for fault in (self.pause, self.kill):
+            fault(self.leader("directory"))
+            time.sleep(4)
+        self.revive()
+        with self.span("provider off", "all"):
+            self.users.provider.is_down = True
+            with self.span("server off"):
+                self.kill("west-server-0")
+                time.sleep(1)
+                self.revive()
+            self.users.provider.is_down = False
+        time.sleep(8)
+        with self.cut():
+            time.sleep(12)
+        time.sleep(10)
+        with self.off():
+            time.sleep(8)
+
     def move(self, name):
         """Gives a member a new port and an empty disk, and every process new certificates."""
         self.kill(name)
@@ -239,7 +268,7 @@ def main(folder, plan, seed, rate="8"):
     options = "--brief --servers 1 --wan-rtt 80ms --devices 2400 --region-share 3,1,1 --jobs 700"
     options += " --set staleness_ceiling=20s" * (plan == "drain")
     with blackbox.Lab(*options.split()) as lab, open(out / "record.jsonl", "w", 1) as file:
-        users = Users(lab, file, float(rate))
+        users = (SignOns if plan == "sso" else Users)(lab, file, float(rate))
         users.start()
         try:
             time.sleep(12)
