@@ -12,3 +12,13 @@ It failed with a refusal that had no cause, and looked like a local lock that ha
 The locked device's record was removed just after the lock, so its box fell into the network around it, and the lock rightly passed to that one address of the network.
 The checker knew a box's own records only. It had accepted such a lock only when another box of that network happened to move. It now accepts one that holds exactly the removed box.
 With only that change, the seed is clean at a7b024c6. Of the 600 seeds from 101692090, one still fails there, for another reason: in 101692412 a plain name did not come back.
+
+## The server that runs in bursts, again
+
+Three fixed paces were not enough. On one CI machine the server was silent at all three, denied nothing, and so failed the run by not showing its bug.
+The wrong guess was that a harsher pace shows more. A server denies only when it nearly keeps up: with less time it is silent, and once it is warm it permits everything.
+At 10 ms in 400 and in 1,000, two warm labs permitted all 400 commands. At 1 ms in 200, one denied 41 and the other none.
+
+The script keeps its three paces and its limit of no denial. If they show nothing, it takes up to ten more rounds, with less time after permits and more after silence.
+The search alone showed the bug in three labs of three, in its first round twice and its second once. No lab here began too silent and then recovered, which is what the CI machine needs.
+This makes a false pass less likely, not impossible. The product's bug is not fixed.
