@@ -117,6 +117,26 @@ def write_input(folder: Path, lab: Json, mix: str) -> None:
     shutil.copy(folder / lab["ca"], folder / "load/ca.pem")
 
 
+def add_timed_grants(args: argparse.Namespace, lab: Json) -> None:
+    """Half name a device, and half are for all. One ends every 8 s, and none changes an answer."""
+    jobs = [it["name"] for it in lab["jobs"] if it["role"] == "read-only"]
+    devices = [it["name"] for it in lab["devices"] if it["region"] == "west"]
+    grants = [
+        {
+            "name": f"timed-{n}",
+            "role": "read-only",
+            "principals": [jobs[n // 2 % len(jobs)]],
+            "until": time.strftime("%FT%TZ", time.gmtime(time.time() + 8 * n)),
+            **({"devices": [devices[n % len(devices)]]} if n % 2 else {"device_groups": ["*"]}),
+        }
+        for n in range(args.timed_grants)
+    ]
+    file = args.dir / "timed.json"
+    file.write_text(json.dumps({"grants": grants}))
+    apply = [args.checkout / "latchkey", "apply", file, "--lab", args.dir]
+    subprocess.run(apply, check=True, stdout=subprocess.DEVNULL)
+
+
 @contextlib.contextmanager
 def running_lab(args: argparse.Namespace) -> Iterator[Json]:
     latchkey = args.checkout / "latchkey"
@@ -215,6 +235,7 @@ def arguments() -> argparse.Namespace:
     add("--warmup", type=float, default=20, help="seconds after the step to --rate")
     add("--seconds", type=float, default=20, help="measured seconds")
     add("--sign-ins", type=float, default=0, help="by password and code, a second, while measured")
+    add("--timed-grants", type=int, default=0, help="added to the policy")
     add("--only", choices=["latchkey", "limit"])
     add("--no-rest", action="store_true", help="do not wait for closed connections to expire")
     add("--load", default="", help="more options for peakload.c, such as --load='-s redeem'")
@@ -233,6 +254,8 @@ def main() -> int:
             subprocess.run([*build, "-lssl", "-lcrypto", "-lm"], check=True)
         with running_lab(args) as lab:
             write_input(args.dir, lab, args.mix)
+            if args.timed_grants:
+                add_timed_grants(args, lab)
             if args.only != "limit":
                 results["latchkey"] = measure_latchkey(args, lab)
         if args.only != "latchkey":

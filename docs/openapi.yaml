@@ -166,6 +166,51 @@ paths:
         "503": {$ref: "#/components/responses/Refused"}
         "504": {$ref: "#/components/responses/Unknown"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/role-requests:
+    post:
+      operationId: requestRole
+      summary: Ask for a role for a time. The diff's one entry has the request's id for its name. For whoever has a grant on request.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RoleRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/approvals:
+    post:
+      operationId: approve
+      summary: Approve somebody else's request. For the approvers of its grant.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/DecisionRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/denials:
+    post:
+      operationId: deny
+      summary: Deny a request, or end an approved one. For its author, its approvers, admins and the right revoke.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/DecisionRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/requests:
+    get:
+      operationId: requests
+      summary: The caller's requests, and those that it may decide. Admins and the right read get all.
+      responses:
+        "200":
+          description: The newest first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RequestsReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/upgrades:
     post:
       operationId: upgrade
@@ -881,12 +926,62 @@ components:
         deny: {type: string}
     GrantSpec:
       type: object
-      required: [name, principal_groups, device_groups, role]
+      required: [name, role]
       properties:
         name: {type: string}
         principal_groups: {type: array, items: {type: string}}
         device_groups: {type: array, items: {type: string}}
         role: {type: string}
+        principals: {type: array, items: {type: string}}
+        devices: {type: array, items: {type: string}}
+        all_device_groups: {type: array, items: {type: string}}
+        from_addresses: {type: array, items: {type: string}}
+        from: {type: string, format: date-time}
+        until: {type: string, format: date-time}
+        on_request: {$ref: "#/components/schemas/OnRequestSpec"}
+    OnRequestSpec:
+      type: object
+      required: [longest]
+      properties:
+        approvers: {type: array, items: {type: string}}
+        approver_groups: {type: array, items: {type: string}}
+        longest: {type: string, description: Such as 4h.}
+    RoleRequest:
+      type: object
+      required: [request_id, role, devices, duration, reason]
+      properties:
+        request_id: {type: string, description: "Random, and the same in each retry."}
+        role: {type: string}
+        devices: {type: array, items: {type: string}}
+        duration: {type: string, description: Such as 4h.}
+        reason: {type: string}
+    DecisionRequest:
+      type: object
+      required: [request_id, id]
+      properties:
+        request_id: {type: string, description: "Random, and the same in each retry."}
+        id: {type: string, description: That of the request to decide.}
+    RequestsReply:
+      type: object
+      required: [requests]
+      properties:
+        requests: {type: array, items: {$ref: "#/components/schemas/Requested"}}
+    Requested:
+      type: object
+      required: [id, state, user, role, devices, duration, reason, grant, requested_at, you_may_approve]
+      properties:
+        id: {type: string}
+        state: {type: string, enum: [pending, approved, denied, lapsed, expired]}
+        user: {type: string}
+        role: {type: string}
+        devices: {type: array, items: {type: string}}
+        duration: {type: string}
+        reason: {type: string}
+        grant: {type: string}
+        requested_at: {type: string, format: date-time}
+        decided_by: {type: string}
+        until: {type: string, format: date-time}
+        you_may_approve: {type: boolean}
     Removals:
       type: object
       properties:
@@ -962,6 +1057,13 @@ components:
         rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
         principal_groups: {type: array, items: {type: string}}
         device_groups: {type: array, items: {type: string}}
+        principals: {type: array, items: {type: string}}
+        devices: {type: array, items: {type: string}}
+        all_device_groups: {type: array, items: {type: string}}
+        from_addresses: {type: array, items: {type: string}}
+        from: {type: string, format: date-time}
+        until: {type: string, format: date-time}
+        on_request: {$ref: "#/components/schemas/OnRequestSpec"}
         attributes: {type: array, items: {$ref: "#/components/schemas/Attributes"}}
         looks_up_before_login: {type: boolean}
         checks_are_advice: {type: boolean}
@@ -1154,6 +1256,8 @@ components:
         device: {type: string}
         command: {type: string}
         arguments: {type: array, items: {type: string}, description: "The command again, as a program and its arguments. On Linux these are judged in its place."}
+        at: {type: string, format: date-time}
+        from_address: {type: string, description: Where the user comes from.}
     ExplainReply:
       type: object
       required: [permit, grants, notes]

@@ -57,6 +57,7 @@ NEEDS = {
     "RightsAndReadsIT": Need(8, 65),
     "AuditIT": Need(8, 55),
     "LocalLockIT": Need(8, 70),
+    "ChangeWindowsIT": Need(8, 80),
     "PowerLossIT": Need(8, 55),
     "StandInIT": Need(8, 180),
     "ExportIT": Need(8, 45),

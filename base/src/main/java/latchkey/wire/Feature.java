@@ -146,6 +146,9 @@ public enum Feature {
   /** An engineer can sign in through the company's provider, and be kept by a sync. */
   COMPANY_IDENTITIES(5),
 
+  /** A grant can have names and conditions, or be given on request. */
+  CHANGE_WINDOWS(5),
+
   /** Two changes of the estate conflict only if they are about the same record. */
   CONFLICTS_BY_RECORD(5),
 

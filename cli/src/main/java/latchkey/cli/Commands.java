@@ -67,6 +67,10 @@ final class Commands {
     all.put("ssh", () -> new SshCommand());
     all.put("whoami", () -> new WhoamiCommand());
     all.put("access", () -> new AccessCommand());
+    all.put("request", () -> new RequestCommands.Request());
+    all.put("requests", () -> new RequestCommands.Requests());
+    all.put("approve", () -> new RequestCommands.Approve());
+    all.put("deny", () -> new RequestCommands.Deny());
 
     // For operators.
     all.put("init", () -> new InitCommand());

@@ -160,7 +160,14 @@ final class GetCommand implements Callable<Integer> {
               named,
               Column.of("ROLE", "role"),
               Column.of("PRINCIPAL_GROUPS", "principal_groups"),
-              Column.of("DEVICE_GROUPS", "device_groups"));
+              Column.of("DEVICE_GROUPS", "device_groups"),
+              new Column(
+                  "ALSO",
+                  row ->
+                      row.propertyStream()
+                          .filter(it -> !it.getKey().matches("name|role|(principal|device)_groups"))
+                          .map(it -> it.getKey() + "=" + it.getValue().toString().replace("\"", ""))
+                          .collect(joining(" "))));
       case platforms ->
           List.of(
               named,

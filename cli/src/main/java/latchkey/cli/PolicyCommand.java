@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import latchkey.api.ExplainReply;
 import latchkey.api.ExplainRequest;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code latchkey policy}. */
@@ -36,6 +38,18 @@ final class PolicyCommand {
         description = "In full, as the device sends it. Put -- before one that has options.")
     private List<String> words = new ArrayList<>();
 
+    @Option(
+        names = "--at",
+        paramLabel = "TIME",
+        description = "Judge by this time, such as 2027-03-01T22:00:00Z.")
+    private @Nullable String at;
+
+    @Option(
+        names = "--from-address",
+        paramLabel = "ADDRESS",
+        description = "Where the user comes from.")
+    private @Nullable String fromAddress;
+
     @Mixin private final ClusterOptions cluster = new ClusterOptions();
     @Mixin private final Output output = new Output();
 
@@ -45,7 +59,8 @@ final class PolicyCommand {
         // One word is a whole line. Otherwise joining them must not lose where an argument ends.
         boolean plain = words.size() == 1 || words.stream().allMatch(it -> it.matches("[^ ]+"));
         var request =
-            new ExplainRequest(user, device, String.join(" ", words), plain ? null : words);
+            new ExplainRequest(
+                user, device, String.join(" ", words), plain ? null : words, at, fromAddress);
         ExplainReply reply =
             Connection.await(connection.client().explain(connection.credential(), request));
         var lines = new ArrayList<>(verdict(reply));

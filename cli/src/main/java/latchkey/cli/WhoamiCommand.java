@@ -44,11 +44,7 @@ final class WhoamiCommand implements Callable<Integer> {
     }
     rows.add(List.of("expires", self.expiresAt().truncatedTo(ChronoUnit.SECONDS).toString()));
     for (GrantSpec grant : self.grants()) {
-      rows.add(
-          List.of(
-              "grant",
-              "%s: role %s on %s"
-                  .formatted(grant.name(), grant.role(), listed(grant.deviceGroups()))));
+      rows.add(List.of("grant", GrantWords.forItsHolder(grant)));
     }
     return String.join("\n", new Aligner().lines(rows));
   }

@@ -1,7 +1,32 @@
 package latchkey.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Gives groups of principals a role on groups of devices. The group {@code *} is everything. */
+/**
+ * Gives principals a role on devices, by group or by name. The group {@code *} is everything.
+ *
+ * @param allDeviceGroups a device must be in each of these
+ * @param from a time with its offset, as in RFC 3339. So is {@code until}
+ */
 public record GrantSpec(
-    String name, List<String> principalGroups, List<String> deviceGroups, String role) {}
+    String name,
+    @Nullable List<String> principalGroups,
+    @Nullable List<String> deviceGroups,
+    String role,
+    @Nullable List<String> principals,
+    @Nullable List<String> devices,
+    @Nullable List<String> allDeviceGroups,
+    @Nullable List<String> fromAddresses,
+    @Nullable String from,
+    @Nullable String until,
+    @Nullable OnRequestSpec onRequest) {
+  /** With this, the grant gives nothing until a request is approved. */
+  public record OnRequestSpec(
+      @Nullable List<String> approvers, @Nullable List<String> approverGroups, String longest) {}
+
+  public GrantSpec(
+      String name, List<String> principalGroups, List<String> deviceGroups, String role) {
+    this(name, principalGroups, deviceGroups, role, null, null, null, null, null, null, null);
+  }
+}

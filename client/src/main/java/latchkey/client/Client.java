@@ -32,6 +32,7 @@ import latchkey.api.ChangesRequest;
 import latchkey.api.CloseNamesRequest;
 import latchkey.api.CloseRequest;
 import latchkey.api.ClusterReply;
+import latchkey.api.DecisionRequest;
 import latchkey.api.DrainReply;
 import latchkey.api.DrainRequest;
 import latchkey.api.EnrolmentRequest;
@@ -52,8 +53,10 @@ import latchkey.api.LoginsReply;
 import latchkey.api.MarksRequest;
 import latchkey.api.Outcome;
 import latchkey.api.Problem;
+import latchkey.api.RequestsReply;
 import latchkey.api.ResealRequest;
 import latchkey.api.RetiredNamesReply;
+import latchkey.api.RoleRequest;
 import latchkey.api.SignInReply;
 import latchkey.api.SignInRequest;
 import latchkey.api.Sso;
@@ -251,6 +254,23 @@ public final class Client {
 
   public CompletableFuture<WhoamiReply> whoami(String credential) {
     return call(get("/v1/whoami", credential), WhoamiReply.class);
+  }
+
+  public CompletableFuture<RequestsReply> requests(String credential) {
+    return call(get("/v1/requests", credential), RequestsReply.class);
+  }
+
+  /** The one entry of the reply's diff has the request's id for its name. */
+  public CompletableFuture<ChangeReply> requestRole(String credential, RoleRequest request) {
+    return change(post("/v1/role-requests", credential, request));
+  }
+
+  public CompletableFuture<ChangeReply> approve(String credential, DecisionRequest request) {
+    return change(post("/v1/approvals", credential, request));
+  }
+
+  public CompletableFuture<ChangeReply> deny(String credential, DecisionRequest request) {
+    return change(post("/v1/denials", credential, request));
   }
 
   public CompletableFuture<RetiredNamesReply> retiredNames(String credential) {

@@ -73,10 +73,14 @@ public record Restore(
     }
 
     private static Known of(String name, Optional<Hashed> hashed) {
-      boolean isNewer =
-          hashed.orElse(null) instanceof OfAccount account
-              && account.principal().usesCompanyIdentities();
-      int level = (isNewer ? Feature.COMPANY_IDENTITIES : Feature.BACKUPS).level();
+      Feature needed =
+          switch (hashed.orElse(null)) {
+            case OfAccount it when it.principal().usesCompanyIdentities() ->
+                Feature.COMPANY_IDENTITIES;
+            case OfGrant it when !it.grant().isPlain() -> Feature.CHANGE_WINDOWS;
+            case null, default -> Feature.BACKUPS;
+          };
+      int level = needed.level();
       return new Known(name, hashed.map(it -> Digest.of(HASHED.encode(it, level))));
     }
   }

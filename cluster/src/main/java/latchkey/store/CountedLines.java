@@ -15,6 +15,7 @@ import latchkey.model.Line;
 import latchkey.model.Lineage;
 import latchkey.model.Lineages;
 import latchkey.model.Minted;
+import latchkey.model.Occasion;
 import latchkey.model.Place;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
@@ -146,7 +147,7 @@ final class CountedLines implements Lines, Lines.Freight {
   public void attempted(Line line, long nowMs) {
     if (shells.countsLookUps(line)
         && lockOn(line) == null
-        && mirror.view().againstALookUp(line) == null) {
+        && mirror.view().againstALookUp(line, Occasion.at(nowMs)) == null) {
       shells.attempted(line, nowMs);
     }
   }

@@ -9,6 +9,7 @@ import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.model.Lineage;
 import latchkey.model.LocalLock;
+import latchkey.model.Occasion;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.SignIn;
@@ -133,6 +134,10 @@ public sealed interface StoreCommand {
     public static long depositId(Digest hash) {
       return hash.high();
     }
+
+    Occasion occasion(long nowMs) {
+      return new Occasion(nowMs, sender.map(Sender::remoteAddress).orElse(""));
+    }
   }
 
   /**
@@ -141,8 +146,14 @@ public sealed interface StoreCommand {
    * @param request a hash of all that makes two requests the same, with the address for the device
    * @param attributes for a RADIUS login, what every acceptance of this request is to carry
    * @param rememberedShells the sender's setting
+   * @param remoteAddress the user's, as the device gave it
    */
-  record Sender(Prefix address, Digest request, Bytes attributes, int rememberedShells) {}
+  record Sender(
+      Prefix address,
+      Digest request,
+      Bytes attributes,
+      int rememberedShells,
+      @Since(5) String remoteAddress) {}
 
   /** Gives a {@link LineSummary} that no deposed leader could have given. */
   record Inspect(Line line) implements FromServer {}

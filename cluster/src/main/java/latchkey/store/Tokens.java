@@ -18,6 +18,7 @@ import latchkey.model.Growth;
 import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.Minted;
+import latchkey.model.Occasion;
 import latchkey.model.RadiusSession;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -163,7 +164,9 @@ final class Tokens {
     View view = mirror.view();
     var minted = new Minted(mint.signIn(), mint.device(), mint.serial(), view.index());
     Refusal refusal =
-        nowMs >= mint.signIn().expiresAtMs() ? Refusal.SIGN_IN_EXPIRED : view.against(minted);
+        nowMs >= mint.signIn().expiresAtMs()
+            ? Refusal.SIGN_IN_EXPIRED
+            : view.against(minted, Occasion.at(nowMs));
     if (refusal != null || unspent.size() >= MAX_UNSPENT) {
       throw new Refused(refusal != null ? refusal : Refusal.OVERLOADED);
     }
@@ -347,7 +350,7 @@ final class Tokens {
   private Redemption decide(Unspent token, StoreCommand.Redeem redeem, long nowMs) {
     Line line = redeem.line();
     lines.get().attempted(line, nowMs);
-    Refusal refusal = objection(token, redeem);
+    Refusal refusal = objection(token, redeem, nowMs);
     if (refusal != null) {
       return spend(token, redeem, refusal, nowMs).redemption(false, Optional.empty());
     }
@@ -399,7 +402,12 @@ final class Tokens {
             redeem.request(),
             token.minted().subject().id(),
             Optional.ofNullable(refusal),
-            refusal == null ? mirror.view().estate().privilege(line.user(), line.device()) : 0,
+            refusal == null
+                ? mirror
+                    .view()
+                    .estate()
+                    .privilege(line.user(), line.device(), redeem.occasion(nowMs))
+                : 0,
             nowMs,
             redeem.sender().map(Sender::request),
             token.misused(),
@@ -416,9 +424,11 @@ final class Tokens {
     return receipt;
   }
 
-  private @Nullable Refusal objection(Unspent token, StoreCommand.Redeem redeem) {
+  private @Nullable Refusal objection(Unspent token, StoreCommand.Redeem redeem, long nowMs) {
     Refusal refusal =
-        redeem.standing() == Standing.STALE ? Refusal.STALE : againstNow(token.minted());
+        redeem.standing() == Standing.STALE
+            ? Refusal.STALE
+            : againstNow(token.minted(), redeem.occasion(nowMs));
     if (refusal != null || redeem.locked().isPresent()) {
       return redeem.locked().orElse(refusal);
     }
@@ -426,10 +436,12 @@ final class Tokens {
   }
 
   /** It passed the marks at its mint, so they matter only if one may have hit its line since. */
-  private @Nullable Refusal againstNow(Minted token) {
+  private @Nullable Refusal againstNow(Minted token, Occasion occasion) {
     long touchedAt = mirror.touches().latest(token.signIn().principal(), token.device());
     View view = mirror.view();
-    return touchedAt > token.mintIndex() ? view.against(token) : view.lackOfRole(token);
+    return touchedAt > token.mintIndex()
+        ? view.against(token, occasion)
+        : view.lackOfRole(token, occasion);
   }
 
   /** The sender's inventory may be older than this shard's, in which the address is another's. */

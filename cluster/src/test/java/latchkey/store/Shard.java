@@ -92,7 +92,8 @@ final class Shard {
       line = on;
       var attributes = new Bytes(new byte[line.isOverRadius() ? 1 : 0]);
       var sender =
-          new StoreCommand.Sender(address(), Digest.of("request " + serial), attributes, budget);
+          new StoreCommand.Sender(
+              address(), Digest.of("request " + serial), attributes, budget, "");
       var answer =
           (Redemption)
               state.apply(

@@ -182,7 +182,7 @@ public final class StepCost {
             name,
             from,
             "tty" + random.nextInt(16));
-    var sender = Optional.of(new StoreCommand.Sender(device.prefix(), digest(), NONE, 250_000));
+    var sender = Optional.of(new StoreCommand.Sender(device.prefix(), digest(), NONE, 250_000, ""));
     return new StoreCommand.Redeem(
         mint.hash(), digest(), line, Standing.CURRENT, LIFETIME_MS, sender);
   }

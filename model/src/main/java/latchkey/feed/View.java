@@ -20,6 +20,7 @@ import latchkey.model.LostHistory;
 import latchkey.model.Mark;
 import latchkey.model.Marks;
 import latchkey.model.Minted;
+import latchkey.model.Occasion;
 import latchkey.model.Policy;
 import latchkey.model.Principal;
 import latchkey.model.Refusal;
@@ -99,8 +100,8 @@ public record View(
   }
 
   /** Why a device may not look this line's user up, or null. */
-  public @Nullable Refusal againstALookUp(Line line) {
-    boolean hasARole = estate.rights(line.user(), line.device()) != null;
+  public @Nullable Refusal againstALookUp(Line line, Occasion occasion) {
+    boolean hasARole = estate.rights(line.user(), line.device(), occasion) != null;
     if (hasARole && marks.lockOn(Subject.principal(line.user())) != 0) {
       return Refusal.LOCKED;
     }
@@ -205,14 +206,14 @@ public record View(
   /**
    * Why this token may not be minted or redeemed: a mark, or the lack of a role. Null if it may.
    */
-  public @Nullable Refusal against(Minted token) {
+  public @Nullable Refusal against(Minted token, Occasion occasion) {
     Refusal refusal = marks.against(token);
-    return refusal != null ? refusal : lackOfRole(token);
+    return refusal != null ? refusal : lackOfRole(token, occasion);
   }
 
   /** The same for a token that no mark hits. */
-  public @Nullable Refusal lackOfRole(Minted token) {
-    int privilege = estate.privilege(token.signIn().principal(), token.device());
+  public @Nullable Refusal lackOfRole(Minted token, Occasion occasion) {
+    int privilege = estate.privilege(token.signIn().principal(), token.device(), occasion);
     return privilege == Policy.NO_ROLE ? Refusal.NO_ROLE : null;
   }
 

@@ -98,6 +98,9 @@ public final class Authority {
     if (engineer.sso().isPresent()) {
       return onlyAnAdmin("give a password to " + engineer.name() + ", who has single sign-on");
     }
+    if (estate.policy().grants().values().stream().anyMatch(it -> it.isApprovedBy(engineer))) {
+      return onlyAnAdmin("invite " + engineer.name() + ", who approves requests");
+    }
     return grantBeyondReach(engineer)
         .map(
             grant ->
@@ -125,14 +128,18 @@ public final class Authority {
   }
 
   /** A lock is on a name, so giving a locked box another name would be an unlock. */
-  public void checkMayEdit(Stream<Edit> edits, Marks marks) {
+  public void checkMayEdit(Stream<Edit> asked, Marks marks) {
     if (caller.admin()) {
+      return;
+    }
+    List<Edit> edits = asked.toList();
+    if (new Requests(estate.policy(), caller).allow(edits)) {
       return;
     }
     if (!meets(Need.SYNC)) {
       require(Need.EDIT_DEVICES);
     }
-    var sync = new SyncScope(caller);
+    var sync = new SyncScope(caller, estate.policy());
     Set<String> locked =
         marks
             .locks()

@@ -141,17 +141,19 @@ public final class Estate {
   }
 
   /** Null if either is unknown, or the one has no role on the other. */
-  public @Nullable Rights rights(String principal, String device) {
+  public @Nullable Rights rights(String principal, String device, Occasion occasion) {
     Account who = accounts.get(principal);
     Device where = devices.get(device);
-    return who == null || where == null ? null : policy.rights(who.principal(), where);
+    return who == null || where == null ? null : policy.rights(who.principal(), where, occasion);
   }
 
   /** The privilege level of the one on the other, or {@link Policy#NO_ROLE}. */
-  public int privilege(String principal, String device) {
+  public int privilege(String principal, String device, Occasion occasion) {
     Account who = accounts.get(principal);
     Device where = devices.get(device);
-    return who == null || where == null ? Policy.NO_ROLE : policy.privilege(who.principal(), where);
+    return who == null || where == null
+        ? Policy.NO_ROLE
+        : policy.privilege(who.principal(), where, occasion);
   }
 
   /** An id is taken on trust, since what it names may be inside a cut region. A name is not. */

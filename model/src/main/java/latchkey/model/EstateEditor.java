@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -42,6 +43,7 @@ public final class EstateEditor {
   private final List<Subject> keysOfRemoved = new ArrayList<>();
   private final List<Edit.ResealDevice> resealsOfRemoved = new ArrayList<>();
   private final Set<SsoIdentity> newIdentities = new HashSet<>();
+  private final Set<String> gone = new HashSet<>();
   private final List<String> demoted = new ArrayList<>();
   private final List<String> editedDevices = new ArrayList<>();
 
@@ -129,11 +131,13 @@ public final class EstateEditor {
     Table<String, Account> allAccounts = accounts.done();
     checkIdentitiesIn(allAccounts);
     Policy policy = before.policy();
-    NavigableMap<String, Grant> grants = grantsAfter(policy.grants());
+    boolean keepsGrants = keeps(policy.grants());
+    NavigableMap<String, Grant> grants =
+        keepsGrants ? policy.grants() : grantsAfter(policy.grants());
     boolean keepsEveryRole = roles.keySet().containsAll(policy.roles().keySet());
     Stream<Grant> doubtful =
         keepsEveryRole
-            ? editedGrants.values().stream().flatMap(Optional::stream)
+            ? editedGrants.keySet().stream().map(grants::get).filter(Objects::nonNull)
             : grants.values().stream();
     doubtful
         .filter(grant -> !roles.containsKey(grant.role()))
@@ -153,7 +157,7 @@ public final class EstateEditor {
         byPrefix.done(),
         lengths.stream().mapToInt(Integer::intValue).toArray(),
         Map.copyOf(deviceCounts),
-        roles.equals(policy.roles()) && editedGrants.isEmpty() && platforms == policy.platforms()
+        roles.equals(policy.roles()) && keepsGrants && platforms == policy.platforms()
             ? policy
             : new Policy(roles, grants, platforms),
         before.lineages());
@@ -177,15 +181,19 @@ public final class EstateEditor {
             });
   }
 
-  private NavigableMap<String, Grant> grantsAfter(NavigableMap<String, Grant> old) {
+  private boolean keeps(NavigableMap<String, Grant> old) {
     editedGrants
         .entrySet()
         .removeIf(it -> it.getValue().equals(Optional.ofNullable(old.get(it.getKey()))));
-    if (editedGrants.isEmpty()) {
-      return old;
-    }
+    return editedGrants.isEmpty()
+        && (gone.isEmpty()
+            || old.values().stream().flatMap(Grant::namedPrincipals).noneMatch(gone::contains));
+  }
+
+  private NavigableMap<String, Grant> grantsAfter(NavigableMap<String, Grant> old) {
     var grants = new TreeMap<>(old);
     editedGrants.forEach((name, grant) -> grants.compute(name, (_, _) -> grant.orElse(null)));
+    Requests.tidy(grants, gone);
     return grants;
   }
 
@@ -301,6 +309,7 @@ public final class EstateEditor {
   private void removePrincipal(String name) {
     Account old = accounts.remove(name);
     if (old != null) {
+      gone.add(name);
       ended.add(Subject.principal(name));
       old.keys().forEach(key -> keysOfRemoved.add(Subject.key(name, key.serial())));
     }

@@ -1,5 +1,7 @@
 package latchkey.model;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,8 +14,20 @@ final class GrantIndex {
   /** By principal group, and then by device group. Never changed after the constructor. */
   private final Map<String, Map<String, Set<String>>> roles = new HashMap<>();
 
+  final NarrowGrants narrow;
+
+  /** The principals that an admin has put into a grant by name. */
+  final Set<String> named;
+
   GrantIndex(Collection<Grant> grants) {
-    for (Grant grant : grants) {
+    List<Grant> others = grants.stream().filter(it -> !it.isPlain()).toList();
+    narrow = new NarrowGrants(others);
+    named =
+        others.stream()
+            .filter(it -> it.request().isEmpty())
+            .flatMap(Grant::namedPrincipals)
+            .collect(toSet());
+    for (Grant grant : grants.stream().filter(Grant::isPlain).toList()) {
       for (String principals : grant.principalGroups()) {
         var byDevices = roles.computeIfAbsent(principals, _ -> new HashMap<>());
         for (String devices : grant.deviceGroups()) {

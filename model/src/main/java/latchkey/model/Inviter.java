@@ -74,13 +74,17 @@ public record Inviter(String name, List<String> groups) {
     Predicate<Grant> reached =
         it -> reaches(it) || (desk != null && of(desk.principal()).reaches(it));
     for (Grant grant : grants) {
-      if (!grant.covers(is) || reached.test(grant)) {
+      Grant old = before.policy().grants().get(grant.name());
+      if (grant.isApprovedBy(is) && (old == null || !old.isApprovedBy(was))) {
+        throw refusal(is, "the right to approve requests under " + grant.name());
+      }
+      // A request is within the grant that allows it, which is checked.
+      if (!grant.covers(is) || reached.test(grant) || grant.request().isPresent()) {
         continue;
       }
-      Grant old = before.policy().grants().get(grant.name());
       if (old == null
           || !old.covers(was)
-          || !hasTheDevices(old, grant)
+          || !goesAsFarAs(old, grant)
           || !keepsOrLessens(old, grant, before, after, reached, isOnJunos)) {
         throw refusal(is, "the grant " + grant.name() + ", which is beyond its invite_groups");
       }
@@ -100,7 +104,7 @@ public record Inviter(String name, List<String> groups) {
     return grant.role().equals(old.role())
         || (was != null && is != null && isSurelyWithin(is, was, isOnJunos.test(grant)))
         || after.policy().grants().values().stream()
-            .filter(it -> it.role().equals(grant.role()) && hasTheDevices(it, grant))
+            .filter(it -> it.role().equals(grant.role()) && goesAsFarAs(it, grant))
             .anyMatch(reached);
   }
 
@@ -138,13 +142,22 @@ public record Inviter(String name, List<String> groups) {
                 .flatMap(it -> Stream.concat(Stream.of(Names.EVERYTHING), it.groups().stream()))
                 .collect(toSet());
       }
-      return grant.deviceGroups().stream().anyMatch(groups::contains);
+      return (!groups.isEmpty() && grant.coversDevicesIn(groups))
+          || grant.devices().stream()
+              .map(estate.devices()::get)
+              .anyMatch(it -> it != null && estate.platforms().of(it).junosPatterns());
     }
   }
 
-  private static boolean hasTheDevices(Grant grant, Grant ofOther) {
-    return grant.deviceGroups().contains(Names.EVERYTHING)
-        || grant.deviceGroups().containsAll(ofOther.deviceGroups());
+  /** Whether the grant surely holds wherever and whenever the other does. */
+  private static boolean goesAsFarAs(Grant grant, Grant other) {
+    List<String> groups = grant.deviceGroupsToNarrow();
+    return (groups.contains(Names.EVERYTHING)
+            || (groups.containsAll(other.deviceGroupsToNarrow())
+                && Set.copyOf(grant.devices()).containsAll(other.devices())))
+        && other.allDeviceGroups().containsAll(grant.allDeviceGroups())
+        && grant.conditions().include(other.conditions())
+        && (grant.onRequest().isEmpty() || other.onRequest().isPresent());
   }
 
   private Refused refusal(Principal engineer, String gain) {

@@ -1,11 +1,14 @@
 package latchkey.model;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 
 /** The one place where names are folded and checked. */
 public final class Names {
   public static final int MAX_GROUPS = 32;
+  private static final int MAX_NAMED = 1000;
 
   /** In a grant, the group that holds every principal or every device. */
   public static final String EVERYTHING = "*";
@@ -49,6 +52,18 @@ public final class Names {
       names.add(allowEverything && group.equals(EVERYTHING) ? group : label("group", group));
     }
     return List.copyOf(names);
+  }
+
+  /** The names of some principals or devices, sorted and distinct. */
+  static List<String> sorted(List<String> names, UnaryOperator<String> check) {
+    if (names.size() > MAX_NAMED) {
+      throw Refused.invalid("There are more than " + MAX_NAMED + " names in one list.");
+    }
+    return names.isEmpty() ? List.of() : names.stream().map(check).distinct().sorted().toList();
+  }
+
+  static boolean has(List<String> sorted, String name) {
+    return Collections.binarySearch(sorted, name) >= 0;
   }
 
   private static String checked(String what, String text, int maxLength, String punctuation) {

@@ -7,6 +7,8 @@ import java.util.List;
 /** Whom a request is for: admins, and whoever has any one of some rights. */
 public enum Need {
   ADMIN,
+  /** Anybody at all. */
+  SIGNED_IN,
   READ(AdminRight.READ),
   READ_DEVICES(AdminRight.READ, AdminRight.INVENTORY),
   READ_LOCKS(AdminRight.READ, AdminRight.UNLOCK),
@@ -26,7 +28,9 @@ public enum Need {
   }
 
   boolean isMetBy(Principal principal) {
-    return principal.admin() || anyOf.stream().anyMatch(principal.adminRights()::contains);
+    return this == SIGNED_IN
+        || principal.admin()
+        || anyOf.stream().anyMatch(principal.adminRights()::contains);
   }
 
   Refused refusal() {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -54,25 +56,69 @@ public final class Policy {
     return grants;
   }
 
+  /** Those that an admin wrote, which leaves out requests. */
+  public NavigableMap<String, Grant> writtenGrants() {
+    var written = new TreeMap<>(grants);
+    written.values().removeIf(it -> it.request().isPresent());
+    return written;
+  }
+
   public Platforms platforms() {
     return platforms;
   }
 
   /** The highest privilege level granted, or {@link #NO_ROLE}. Compiles no pattern. */
-  int privilege(Principal principal, Device device) {
+  int privilege(Principal principal, Device device, Occasion occasion) {
     int highest = NO_ROLE;
-    for (String role : index().roles(principal, device)) {
+    for (String role : rolesOf(principal, device, occasion)) {
       highest = Math.max(highest, requireNonNull(roles.get(role)).privilege());
     }
     return highest;
   }
 
   /** Null if no grant gives the principal a role on the device. */
-  public @Nullable Rights rights(Principal principal, Device device) {
-    Set<String> held = index().roles(principal, device);
+  public @Nullable Rights rights(Principal principal, Device device, Occasion occasion) {
+    Set<String> held = rolesOf(principal, device, occasion);
     return held.isEmpty()
         ? null
         : rights.computeIfAbsent(new Held(held, device.platform().label()), this::combine);
+  }
+
+  /** Whether a grant that covers the two gives its role. A request holds within its rule alone. */
+  public boolean isInForce(Grant grant, Principal principal, Device device, Occasion occasion) {
+    if (grant.onRequest().isPresent() || !grant.conditions().holdOn(occasion)) {
+      return false;
+    }
+    return grant.request().isEmpty()
+        || (!grant.lacksApproval()
+            && Requests.ruleOf(grant, grants)
+                .filter(it -> it.covers(principal, device) && it.conditions().holdOn(occasion))
+                .isPresent());
+  }
+
+  /** The same number for two times if no grant begins or ends between them. */
+  public int periodOf(long timeMs) {
+    return index().narrow.periodOf(timeMs);
+  }
+
+  /** Whether an admin has put the principal into a grant by name. */
+  boolean names(Principal principal) {
+    return index().named.contains(principal.name());
+  }
+
+  private Set<String> rolesOf(Principal principal, Device device, Occasion occasion) {
+    Set<String> plain = index().roles(principal, device);
+    List<Grant> others = index().narrow.find(principal, device, occasion);
+    if (others.isEmpty()) {
+      return plain;
+    }
+    var all = new HashSet<>(plain);
+    for (Grant grant : others) {
+      if (isInForce(grant, principal, device, occasion)) {
+        all.add(grant.role());
+      }
+    }
+    return all;
   }
 
   private Rights combine(Held held) {

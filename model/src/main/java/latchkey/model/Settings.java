@@ -3,6 +3,7 @@ package latchkey.model;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -74,6 +75,17 @@ public record Settings(
       case "h" -> Duration.ofHours(amount);
       default -> Duration.ofDays(amount);
     };
+  }
+
+  /** Writes a time as {@link #parseDuration} reads it, in the largest unit that fits. */
+  public static String spellDuration(long ms) {
+    for (String unit : List.of("d", "h", "m", "s")) {
+      long each = parseDuration("1" + unit).toMillis();
+      if (ms % each == 0) {
+        return ms / each + unit;
+      }
+    }
+    return ms + "ms";
   }
 
   /**

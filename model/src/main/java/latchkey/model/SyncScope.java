@@ -4,7 +4,7 @@ import java.util.Collections;
 import java.util.List;
 
 /** What one job's sync may do. Whatever else its engineers have, an admin gave them. */
-public record SyncScope(Principal job) {
+public record SyncScope(Principal job, Policy policy) {
   public boolean keeps(Principal engineer) {
     return engineer.synced().filter(it -> it.by().equals(job.name())).isPresent();
   }
@@ -21,7 +21,9 @@ public record SyncScope(Principal job) {
    * The sync may not say who signs in as such an engineer, or it would gain what the admin gave.
    */
   public boolean hasMoreThanItGives(Principal engineer) {
-    return engineer.isPrivileged() || !groupsFromAnAdmin(engineer).isEmpty();
+    return engineer.isPrivileged()
+        || policy.names(engineer)
+        || !groupsFromAnAdmin(engineer).isEmpty();
   }
 
   boolean allows(Edit edit, Estate estate) {

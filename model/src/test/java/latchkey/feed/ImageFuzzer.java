@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import latchkey.fuzz.Target;
+import latchkey.model.Occasion;
 import latchkey.model.Prefix;
 import latchkey.model.Refused;
 import latchkey.wire.MalformedException;
@@ -29,7 +30,7 @@ public final class ImageFuzzer implements Target {
       return;
     }
     var _ = view.estate().deviceAt(Prefix.parse("192.0.2.1"));
-    assertThat(view.estate().privilege("alice", "core-1")).isBetween(-1, 15);
+    assertThat(view.estate().privilege("alice", "core-1", Occasion.at(0))).isBetween(-1, 15);
     assertThat(new Image(view).allParts()).isNotEmpty();
   }
 }

@@ -13,6 +13,7 @@ import latchkey.model.JobKey;
 import latchkey.model.Keyring;
 import latchkey.model.Mark;
 import latchkey.model.Marks;
+import latchkey.model.Occasion;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
@@ -82,9 +83,10 @@ public final class Sample {
     Device device = estate.deviceAt(Prefix.parse("192.0.2.3"));
     assertThat(KEYRING.open(Keyring.Purpose.DEVICE_SECRET, device.sealedSecrets().getFirst()))
         .contains(DEVICE_SECRET.getBytes(UTF_8));
-    assertThat(estate.privilege("alice", "core-1")).isEqualTo(7);
-    assertThat(estate.rights("alice", "core-1").permits("show clock")).isTrue();
-    assertThat(estate.rights("alice", "core-1").permits("show running-config")).isFalse();
+    assertThat(estate.privilege("alice", "core-1", Occasion.at(0))).isEqualTo(7);
+    assertThat(estate.rights("alice", "core-1", Occasion.at(0)).permits("show clock")).isTrue();
+    assertThat(estate.rights("alice", "core-1", Occasion.at(0)).permits("show running-config"))
+        .isFalse();
 
     Marks marks = view.marks();
     long serial = REVOKED_SIGN_IN.serial();

@@ -4,6 +4,7 @@ import java.util.function.Predicate;
 import latchkey.model.Device;
 import latchkey.model.Line;
 import latchkey.model.LoginName;
+import latchkey.model.Occasion;
 import latchkey.model.Prefix;
 
 /**
@@ -57,6 +58,10 @@ public record Asker(
 
   public Asker onlyFor(Predicate<Device> records) {
     return new Asker(device, address, user, port, remoteAddress, line, records);
+  }
+
+  public Occasion occasion(long timeMs) {
+    return new Occasion(timeMs, remoteAddress);
   }
 
   public String protocol() {

@@ -67,7 +67,7 @@ public final class Authorizer {
   public boolean seemsGood(Asker asker, @Nullable String command) {
     LineCache.Entry live = cache.get(asker.line(), core.loop.monotonicMs());
     return live != null
-        && byRules(live.rights(core.view().estate(), asker), command)
+        && byRules(live.rights(core.view().estate(), asker, core.lease.timeMs()), command)
             instanceof Authorization.Permit;
   }
 
@@ -89,7 +89,7 @@ public final class Authorizer {
     long nowMs = core.loop.monotonicMs();
     LineCache.Entry live = underALease(line, nowMs);
     Estate estate = core.foresight.estate();
-    Rights rights = live == null ? null : live.rights(estate, asker);
+    Rights rights = live == null ? null : live.rights(estate, asker, core.lease.timeAt(nowMs));
     if (live == null || rights == null) {
       return later(asker, command, seemsGood(asker, command));
     }
@@ -140,7 +140,7 @@ public final class Authorizer {
                   Rights rights =
                       live == null || live.isOld(nowMs)
                           ? null
-                          : live.rights(core.foresight.estate(), asker);
+                          : live.rights(core.foresight.estate(), asker, core.lease.timeAt(nowMs));
                   if (rights != null) {
                     first.complete(new Decided(asker, byRules(rights, command)));
                   }
@@ -173,7 +173,7 @@ public final class Authorizer {
           .whileUnchanged(asker, () -> core.loop.call(() -> core.lease.require(Core.HOLD_MS)))
           .thenCompose(
               _ -> {
-                Authorization answer = lookUp(line);
+                Authorization answer = lookUp(asker);
                 if (answer instanceof Authorization.Deny) {
                   return completedFuture(answer);
                 }
@@ -195,7 +195,7 @@ public final class Authorizer {
             summary ->
                 summary.refusal().isEmpty() && !naming.hasARecord(asker)
                     ? new Authorization.Deny(Refusal.UNKNOWN_SUBJECT)
-                    : byLine(summary, rightsOn(line), command));
+                    : byLine(summary, rightsOn(asker), command));
   }
 
   private Authorization denial(Asker asker, Refusal reason) {
@@ -203,8 +203,11 @@ public final class Authorizer {
     return new Authorization.Deny(isGone ? Refusal.UNKNOWN_SUBJECT : reason);
   }
 
-  private @Nullable Rights rightsOn(Line line) {
-    return core.foresight.estate().rights(line.user(), line.device());
+  private @Nullable Rights rightsOn(Asker asker) {
+    Line line = asker.line();
+    return core.foresight
+        .estate()
+        .rights(line.user(), line.device(), asker.occasion(core.lease.timeMs()));
   }
 
   private CompletableFuture<LineSummary> readForAnExec(Asker asker) {
@@ -229,15 +232,16 @@ public final class Authorizer {
   }
 
   /** No login exists yet, and a yes opens nothing: the device still asks for a token. */
-  private Authorization lookUp(Line line) {
+  private Authorization lookUp(Asker asker) {
+    Line line = asker.line();
     Refusal lockedHere = core.localLocks().against(line);
     lockedHere = lockedHere != null ? lockedHere : core.foresight.lockOn(line);
     View view = core.view();
-    Rights rights = rightsOn(line);
+    Rights rights = rightsOn(asker);
     if (rights != null && lockedHere != null) {
       return new Authorization.Deny(lockedHere);
     }
-    Refusal refusal = view.againstALookUp(line);
+    Refusal refusal = view.againstALookUp(line, asker.occasion(core.lease.timeMs()));
     return refusal != null ? new Authorization.Deny(refusal) : byRules(rights, null);
   }
 
@@ -267,7 +271,7 @@ public final class Authorizer {
                             summary.refusal().isEmpty()
                                     || summary.offered()
                                     || hasACurrentName(line)
-                                ? lookUp(line)
+                                ? lookUp(asker)
                                 : new Authorization.Deny(
                                     caughtUp ? Refusal.BARRED : Refusal.NO_LEASE)));
   }

@@ -78,7 +78,7 @@ final class Core {
     around.level().follow(mirror::level);
     around.layouts().follow(() -> mirror.view().growths());
     lease = new Lease(loop, settings);
-    foresight = new Foresight(loop, mirror);
+    foresight = new Foresight(loop, mirror, lease);
     localLocks = new AtomicReference<>(LocalLocks.NONE);
     progress = new Gate(loop);
     turns = new Turns(loop);

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.util.concurrent.CompletableFuture;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
+import latchkey.model.Occasion;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Rights;
@@ -112,6 +113,8 @@ final class CountedExecs {
   }
 
   private @Nullable Rights rightsOn(Line line) {
-    return core.view().estate().rights(line.user(), line.device());
+    return core.view()
+        .estate()
+        .rights(line.user(), line.device(), Occasion.at(core.lease.timeMs()));
   }
 }

@@ -8,6 +8,7 @@ import latchkey.feed.Outlook;
 import latchkey.model.Estate;
 import latchkey.model.Line;
 import latchkey.model.Marks;
+import latchkey.model.Occasion;
 import latchkey.model.Policy;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -26,11 +27,13 @@ import org.jspecify.annotations.Nullable;
 final class Foresight {
   private final Loop loop;
   private final Mirror mirror;
+  private final Lease lease;
 
   /** The end of the last lease that rested on the view alone. */
   private volatile long wholeLeaseEndMs = Long.MIN_VALUE;
 
-  Foresight(Loop loop, Mirror mirror) {
+  Foresight(Loop loop, Mirror mirror, Lease lease) {
+    this.lease = lease;
     this.loop = loop;
     this.mirror = mirror;
   }
@@ -111,7 +114,7 @@ final class Foresight {
   }
 
   private boolean lacksARole(String principal, String device) {
-    return estate().privilege(principal, device) == Policy.NO_ROLE;
+    return estate().privilege(principal, device, Occasion.at(lease.timeMs())) == Policy.NO_ROLE;
   }
 
   private static @Nullable Refusal lockIn(Marks marks, String principal, String device) {

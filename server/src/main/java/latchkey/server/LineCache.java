@@ -49,7 +49,13 @@ final class LineCache {
    */
   static final class Entry {
     /** What an estate was found to say of the requests from one address. */
-    private record Worked(Estate estate, Device device, Prefix address, Rights rights) {}
+    private record Worked(
+        Estate estate,
+        Device device,
+        Prefix address,
+        String remoteAddress,
+        int period,
+        Rights rights) {}
 
     private volatile long markIndex;
     private volatile long endMs;
@@ -82,22 +88,29 @@ final class LineCache {
     }
 
     /**
-     * By the estate as it is now, and worked out again only when that changes. Null if the user has
-     * no role, or if the asker's address no longer has the record that it was named by.
+     * By the estate as it is now, and worked out again only when that changes or a grant begins or
+     * ends. Null if the user has no role, or if the asker's address no longer has the record that
+     * it was named by.
      */
-    @Nullable Rights rights(Estate estate, Asker asker) {
+    @Nullable Rights rights(Estate estate, Asker asker, long timeMs) {
       Worked known = worked;
+      int period = estate.policy().periodOf(timeMs);
       if (known != null
           && known.estate() == estate
           && known.device().equals(asker.device())
-          && known.address().equals(asker.address())) {
+          && known.address().equals(asker.address())
+          && known.period() == period
+          && known.remoteAddress().equals(asker.remoteAddress())) {
         return known.rights();
       }
-      Rights rights = estate.rights(asker.line().user(), asker.line().device());
+      Rights rights =
+          estate.rights(asker.line().user(), asker.line().device(), asker.occasion(timeMs));
       if (rights == null || !asker.device().equals(estate.deviceAt(asker.address()))) {
         return null;
       }
-      worked = new Worked(estate, asker.device(), asker.address(), rights);
+      worked =
+          new Worked(
+              estate, asker.device(), asker.address(), asker.remoteAddress(), period, rights);
       return rights;
     }
 

@@ -139,7 +139,8 @@ public final class Logins {
         asker.address(),
         Sameness.of(textOf(asker.address()), asker, protocolId),
         new Bytes(attributes.to(asker, core.foresight.estate())),
-        core.settings.rememberedShells());
+        core.settings.rememberedShells(),
+        asker.remoteAddress());
   }
 
   /**

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import latchkey.feed.Backup;
 import latchkey.feed.View;
 import latchkey.model.Keyring;
+import latchkey.model.Occasion;
 import latchkey.model.Subject;
 import latchkey.restore.AuditSources;
 import latchkey.restore.Basis;
@@ -37,7 +38,7 @@ class StoredBackupTest {
     assertThat(view.estate().devices().values().flatMap(it -> it.sealedSecrets().stream()))
         .hasSize(18)
         .allMatch(box -> keyring.open(Keyring.Purpose.DEVICE_SECRET, box).isPresent());
-    assertThat(view.estate().privilege("job-0", "west-nxos-0")).isEqualTo(15);
+    assertThat(view.estate().privilege("job-0", "west-nxos-0", Occasion.at(0))).isEqualTo(15);
     assertThat(view.marks().lockOn(Subject.principal("job-1"))).isEqualTo(4);
     assertThat(view.marks().newestOnSignIns("job-2")).isEqualTo(5);
   }

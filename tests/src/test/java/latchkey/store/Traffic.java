@@ -108,7 +108,7 @@ final class Traffic {
     var name = new LoginName(user, number.orElse(((Issued) home.state.apply(mint)).number()));
     Line line = lineOf(box, name, port, home.view());
     var sender =
-        new StoreCommand.Sender(box.address, hash, new Bytes(new byte[0]), rememberedShells);
+        new StoreCommand.Sender(box.address, hash, new Bytes(new byte[0]), rememberedShells, "");
     var redeem =
         new StoreCommand.Redeem(
             hash, hash, line, Standing.CURRENT, LIFETIME_MS, Optional.of(sender));

@@ -32,6 +32,9 @@ import tools.jackson.databind.node.ObjectNode;
  * secret of {@code 0123} or a name of {@code 1.10} never passes through a number.
  */
 final class YamlEstate {
+  private static final List<String> LIMITS_OF_A_GRANT =
+      List.of("devices", "all_device_groups", "from_addresses", "from", "until", "on_request");
+
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
   private static final Set<String> NULLS = Set.of("", "~", "null", "Null", "NULL");
   private static final String LISTS = "principals, devices, roles, grants and platforms";
@@ -211,6 +214,13 @@ final class YamlEstate {
       line = partLines.getOrDefault(pointer + "/keys", line);
       throw new Misplaced(
           "'keys' has nothing under it. Write 'keys: []' to revoke them all, or delete the line to keep them.");
+    }
+    for (String limit : LIMITS_OF_A_GRANT) {
+      if (!isJson && fields.has("role") && fields.path(limit).isNull()) {
+        line = partLines.getOrDefault(pointer + "/" + limit, line);
+        throw new Misplaced(
+            "'" + limit + "' is blank. Fill it in, or delete it for no such limit.");
+      }
     }
     return fields;
   }

@@ -1,8 +1,6 @@
 package latchkey.server.api;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.DigestInputStream;
@@ -10,7 +8,6 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,38 +25,31 @@ import latchkey.api.ChangeReply;
 import latchkey.api.ChangesRequest;
 import latchkey.api.Diff;
 import latchkey.api.LocksReply;
-import latchkey.api.Outcome;
 import latchkey.api.ResealRequest;
 import latchkey.api.SubjectKind;
 import latchkey.api.SyncRequest;
 import latchkey.directory.ChangeRules;
 import latchkey.directory.Footprint;
 import latchkey.directory.Locks;
-import latchkey.directory.Saved;
 import latchkey.feed.View;
 import latchkey.model.Authority;
 import latchkey.model.Digest;
-import latchkey.model.Edit;
 import latchkey.model.Inviter;
 import latchkey.model.LocalLock;
-import latchkey.model.LockHeirs;
 import latchkey.model.Need;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Resealing;
-import latchkey.model.Retirements;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
-import latchkey.server.Arrival;
 import latchkey.server.Broker;
-import latchkey.server.Changes;
 import latchkey.server.LocalLocking;
+import latchkey.server.api.EstateEdits.Editing;
+import latchkey.server.api.EstateEdits.Planned;
 import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
-import latchkey.server.api.http.Rejection;
 import latchkey.server.api.http.Reply;
 import latchkey.server.api.http.StreamedJson;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Marks and changes of the estate. Each kind is parsed on a thread of its own, so that a batch of
@@ -69,31 +59,20 @@ final class ChangeEndpoints implements AutoCloseable {
   private static final int ADMINS_MARKS_BYTES = 8 << 20;
   private static final int CHANGES_BYTES = 256 << 20;
   private static final long CHANGES_TOKENS = 32_000_000;
-  private static final int MAX_PLANS = 5;
-
-  private record Editing(
-      Need need,
-      String requestId,
-      Digest content,
-      boolean dryRun,
-      Function<Ground, Planned> planner) {}
-
-  /** What a change is planned on, and who may make it. */
-  private record Ground(Changes.Basis basis, Authority authority, LocalLocking.Listing local) {}
-
-  private record Planned(
-      List<Edit> edits, Footprint footprint, Diff diff, Iterator<List<String>> auditRecords) {}
-
   private final Broker broker;
   private final ExecutorService markWorker = worker("api-marks", 4096);
   private final ExecutorService changeWorker = worker("api-changes", 16);
 
+  private final EstateEdits edits;
+
   ChangeEndpoints(Broker broker) {
+    edits = new EstateEdits(broker, changeWorker);
     this.broker = broker;
   }
 
   List<Endpoint> all() {
     var marks = new MarkCalls(broker, markWorker);
+    var requests = new RequestEndpoints(broker, edits);
     return List.of(
         Endpoint.post(
             "/v1/marks", this::marksLimit, call -> on(markWorker, () -> marks.mark(call))),
@@ -114,7 +93,18 @@ final class ChangeEndpoints implements AutoCloseable {
             "/v1/syncs",
             call -> admit(call, Need.SYNC, CHANGES_BYTES),
             call -> on(changeWorker, () -> sync(call))),
-        Endpoint.get("/v1/locks", this::locks));
+        Endpoint.get("/v1/locks", this::locks),
+        Endpoint.get("/v1/requests", requests::list),
+        forAnyone("/v1/role-requests", requests::ask),
+        forAnyone("/v1/approvals", call -> requests.decide(call, true)),
+        forAnyone("/v1/denials", call -> requests.decide(call, false)));
+  }
+
+  private Endpoint forAnyone(String path, Function<Call, CompletableFuture<ChangeReply>> change) {
+    return Endpoint.post(
+        path,
+        call -> admit(call, Need.SIGNED_IN, Bodies.SMALL_BYTES),
+        call -> on(changeWorker, () -> change.apply(call)));
   }
 
   /** A small request goes to the directory whoever sends it: it may be a logout, or its retry. */
@@ -172,7 +162,7 @@ final class ChangeEndpoints implements AutoCloseable {
             broker.settings().shortestDeviceSecret(),
             broker.view().level());
     SignIn by = SignIn.verify(call.bearer(), broker.keyring()).orElseThrow();
-    return edit(
+    return edits.edit(
         call,
         new Editing(
             request.namesOnlyDevices() ? Need.EDIT_DEVICES : Need.ADMIN,
@@ -205,7 +195,7 @@ final class ChangeEndpoints implements AutoCloseable {
     var body = new DigestInputStream(call.body(), Digest.sha256());
     SyncRequest request = Bodies.read(body, SyncRequest.class);
     String caller = SignIn.verify(call.bearer(), broker.keyring()).orElseThrow().principal();
-    return edit(
+    return edits.edit(
         call,
         new Editing(
             Need.SYNC,
@@ -235,24 +225,9 @@ final class ChangeEndpoints implements AutoCloseable {
             || view.marks().lockOn(Subject.principal(name)) != 0;
   }
 
-  /** A retry is planned against an estate that has the change already. */
-  private static Diff ofARetry(Diff diff) {
-    var warnings = new ArrayList<>(requireNonNullElse(diff.warnings(), List.<String>of()));
-    warnings.addFirst(
-        "An earlier attempt saved this change, so the diff shows only what differs now. The audit log has its edits.");
-    return new Diff(
-        diff.added(),
-        diff.changed(),
-        diff.removed(),
-        diff.unchanged(),
-        diff.entries(),
-        warnings,
-        diff.revoked());
-  }
-
   private CompletableFuture<ChangeReply> reseal(Call call) {
     ResealRequest request = Bodies.read(call.body(), ResealRequest.class);
-    return edit(
+    return edits.edit(
         call,
         new Editing(
             Need.ADMIN,
@@ -267,150 +242,6 @@ final class ChangeEndpoints implements AutoCloseable {
                   new Diff(0, plan.edits().size(), 0, plan.unchanged(), List.of(), List.of()),
                   Collections.emptyIterator());
             }));
-  }
-
-  private CompletableFuture<ChangeReply> edit(Call call, Editing editing) {
-    Arrival arrival = Bodies.arrival(call, broker);
-    return ground(call, arrival, editing.need())
-        .thenComposeAsync(ground -> edit(call, arrival, editing, ground, MAX_PLANS), changeWorker);
-  }
-
-  /** A plan's diff and its errors show the estate, so its admin is judged before it is made. */
-  private CompletableFuture<Ground> ground(Call call, Arrival arrival, Need need) {
-    return broker
-        .changes()
-        .latest(arrival)
-        .thenCompose(
-            basis ->
-                broker
-                    .bearers()
-                    .judge(call.bearer(), need, "change", call.source())
-                    .thenCompose(by -> ground(basis, by, need)));
-  }
-
-  /**
-   * Local locks bind an admin only in a move or a sync, so other changes wait for no silent region.
-   */
-  private CompletableFuture<Ground> ground(Changes.Basis basis, SignIn by, Need need) {
-    var authority = Authority.of(basis.view().estate(), by.principal());
-    CompletableFuture<LocalLocking.Listing> local =
-        authority.meets(Need.ADMIN) && need != Need.SYNC
-            ? completedFuture(LocalLocking.Listing.NONE)
-            : broker.localLocking().everywhere();
-    return local.thenApply(listing -> new Ground(basis, authority, listing));
-  }
-
-  /**
-   * The directory refuses a plan that another change has overtaken. It is then made again, unless
-   * the request is late: the other change may be its sender's second thought.
-   */
-  private CompletableFuture<ChangeReply> edit(
-      Call call, Arrival arrival, Editing editing, Ground ground, int plansLeft) {
-    Changes.Basis basis = ground.basis();
-    View view = basis.view();
-    Planned plan;
-    try {
-      plan = editing.planner().apply(ground);
-      ground
-          .authority()
-          .checkKeepsLocalLocks(
-              plan.edits(), ground.local().devices(), ground.local().unanswered());
-    } catch (Refused | Rejection misfit) {
-      return unlessSavedBefore(call, editing, misfit);
-    }
-    List<String> leaving = LockHeirs.leavingTheirRegion(plan.edits(), view.estate());
-    if (leaving.isEmpty()) {
-      return save(call, arrival, editing, basis, plan, plansLeft);
-    }
-    return broker
-        .localLocking()
-        .everywhere()
-        .thenComposeAsync(
-            local ->
-                leaving.stream()
-                    .filter(local.devices()::contains)
-                    .findFirst()
-                    .map(name -> unlessSavedBefore(call, editing, lockedWhereItIs(name)))
-                    .orElseGet(() -> save(call, arrival, editing, basis, plan, plansLeft)),
-            changeWorker);
-  }
-
-  private static Refused lockedWhereItIs(String device) {
-    return new Refused(
-        Refusal.CONFLICT,
-        "The device %s is under a local lock, which would reach another region only after it. Unlock it first, and lock it in the ordinary way if it must stay locked."
-            .formatted(device));
-  }
-
-  private CompletableFuture<ChangeReply> save(
-      Call call,
-      Arrival arrival,
-      Editing editing,
-      Changes.Basis basis,
-      Planned plan,
-      int plansLeft) {
-    View view = basis.view();
-    Diff diff = plan.diff();
-    if (editing.dryRun()) {
-      return completedFuture(
-          new ChangeReply(Outcome.CHECKED, null, diff, RetiredNames.forecast(view, plan.edits())));
-    }
-    return broker
-        .changes()
-        .apply(
-            call.bearer(),
-            editing.requestId(),
-            editing.content(),
-            basis.index(),
-            // Reading a directory makes most syncs late. Edits of devices must not starve them.
-            basis.isLate() && editing.need() != Need.SYNC ? Footprint.EVERYTHING : plan.footprint(),
-            plan.edits(),
-            plan.auditRecords(),
-            call.source())
-        .thenApply(
-            saved ->
-                new ChangeReply(
-                    Outcome.SAVED,
-                    saved.index(),
-                    saved.index() > basis.index() ? diff : ofARetry(diff),
-                    namesRetiredBy(saved, view)))
-        .exceptionallyCompose(
-            failure -> {
-              Refused refused = Refused.in(failure);
-              if (refused == null
-                  || refused.refusal() != Refusal.CONFLICT
-                  || plansLeft == 1
-                  || basis.isLate()) {
-                return failedFuture(failure);
-              }
-              return ground(call, arrival, editing.need())
-                  .thenComposeAsync(
-                      now ->
-                          now.basis().view().estate() == view.estate()
-                              ? failedFuture(failure)
-                              : edit(call, arrival, editing, now, plansLeft - 1),
-                      changeWorker);
-            });
-  }
-
-  private @Nullable String namesRetiredBy(Saved saved, View basis) {
-    Retirements now = broker.view().retirements();
-    return RetiredNames.noteOn(
-        now.retiredSince(basis.retirements()).filter(it -> now.of(it).retiredAt() == saved.index()),
-        now);
-  }
-
-  /** The retry of a saved change is answered even if it would no longer pass the checks. */
-  private CompletableFuture<ChangeReply> unlessSavedBefore(
-      Call call, Editing editing, RuntimeException misfit) {
-    if (editing.dryRun()) {
-      return failedFuture(misfit);
-    }
-    Diff none = ofARetry(new Diff(0, 0, 0, 0, List.of(), List.of()));
-    return broker
-        .changes()
-        .savedBefore(call.bearer(), editing.requestId(), editing.content(), call.source(), misfit)
-        .thenApply(saved -> new ChangeReply(Outcome.SAVED, saved.index(), none, null));
   }
 
   private CompletableFuture<Reply> locks(Call call) {

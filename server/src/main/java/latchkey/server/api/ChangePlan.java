@@ -112,6 +112,7 @@ final class ChangePlan {
     after = editor.done();
     moved = editor.editedDevices().stream().filter(this::takesOverOrLeaves).count();
     revoked = editor.ended().stream().map(Subject::id).distinct().toList();
+    checkNamesInGrants(request, specs);
     platforms.checkRolesOf(after);
     PolicyWarnings.checkNetconf(before, after);
     checkPolicySize();
@@ -253,7 +254,7 @@ final class ChangePlan {
           claim(RecordKind.ROLE, Names.fold(Specs.required(spec.name(), "name")), at);
           put(Specs.role(spec, platforms));
         });
-    flaws.each("/grants", request.grants(), (spec, at) -> put(Specs.grant(spec), at));
+    flaws.each("/grants", request.grants(), (spec, at) -> put(specs.grant(spec), at));
   }
 
   /** A stored key that is left out is revoked by its id, which would kill its replacement too. */
@@ -361,6 +362,32 @@ final class ChangePlan {
     edits.add(new Edit.PutGrant(grant));
   }
 
+  /** A mistyped name would give the role to whoever takes that name later. */
+  private void checkNamesInGrants(ChangesRequest request, Specs specs) {
+    flaws.each(
+        "/grants",
+        request.grants(),
+        (spec, _) -> {
+          Grant grant = specs.grant(spec);
+          Grant old = before.policy().grants().get(grant.name());
+          Set<String> hadBefore = old == null ? Set.of() : Set.copyOf(old.devices());
+          Stream.concat(
+                  grant
+                      .namedPrincipals()
+                      .filter(it -> after.accounts().get(it) == null)
+                      .map(it -> "principal " + it),
+                  grant.devices().stream()
+                      .filter(it -> after.devices().get(it) == null && !hadBefore.contains(it))
+                      .map(it -> "device " + it))
+              .findFirst()
+              .ifPresent(
+                  missing -> {
+                    throw Refused.invalid("There is no " + missing + ".");
+                  });
+        });
+    flaws.rejectIfAny();
+  }
+
   /** Only new enrolments count, so that a secret shared from before holds up no other change. */
   private void checkCodeSecrets(ChangesRequest request, Specs specs) {
     var enrolled = new HashMap<String, Enrolment>();
@@ -447,7 +474,7 @@ final class ChangePlan {
                   .map(Principal::name);
           case DEVICE -> before.devices().values().map(Device::name);
           case ROLE -> before.policy().roles().keySet().stream();
-          case GRANT -> before.policy().grants().keySet().stream();
+          case GRANT -> before.policy().writtenGrants().keySet().stream();
           case PLATFORM -> before.platforms().own().keySet().stream();
         };
     List<String> present = stored.sorted().toList();

@@ -11,6 +11,7 @@ import latchkey.model.Device;
 import latchkey.model.Grant;
 import latchkey.model.LineKind;
 import latchkey.model.LocalLocks;
+import latchkey.model.Occasion;
 import latchkey.model.Policy;
 import latchkey.model.Principal;
 import latchkey.model.Rights;
@@ -19,11 +20,12 @@ import latchkey.model.Subject;
 import latchkey.server.device.junos.JunosPatterns;
 
 /** Traces a ruling, by the code that rules on real commands, back to its rule and grants. */
-record Explanation(View view, LocalLocks local, Principal principal, Device device) {
+record Explanation(
+    View view, LocalLocks local, Principal principal, Device device, Occasion occasion) {
   /** With no arguments, a command's own quotes say where they end. */
   ExplainReply of(String command, List<String> arguments) {
     Policy policy = view.estate().policy();
-    Rights rights = policy.rights(principal, device);
+    Rights rights = policy.rights(principal, device, occasion);
     List<String> notes = notes();
     if (rights == null) {
       return new ExplainReply(false, null, List.of(), null, null, null, notes, null);
@@ -39,6 +41,7 @@ record Explanation(View view, LocalLocks local, Principal principal, Device devi
     List<String> grants =
         policy.grants().values().stream()
             .filter(grant -> grant.role().equals(ruling.role()) && grant.covers(principal, device))
+            .filter(grant -> policy.isInForce(grant, principal, device, occasion))
             .map(Grant::name)
             .toList();
     Role role = requireNonNull(policy.roles().get(ruling.role()));
@@ -71,6 +74,21 @@ record Explanation(View view, LocalLocks local, Principal principal, Device devi
 
   private List<String> notes() {
     var notes = new ArrayList<String>();
+    Policy policy = view.estate().policy();
+    for (Grant grant : policy.writtenGrants().values()) {
+      if (grant.isPlain() || !grant.covers(principal, device)) {
+        continue;
+      }
+      if (grant.onRequest().isPresent()) {
+        notes.add(
+            "The grant %s gives the role %s on request.".formatted(grant.name(), grant.role()));
+      } else if (!grant.conditions().holdOn(occasion)) {
+        notes.add("The grant %s is for another time or address.".formatted(grant.name()));
+      } else if (occasion.remoteAddress() == null
+          && !grant.conditions().fromAddresses().isEmpty()) {
+        notes.add("The grant %s holds only from some addresses.".formatted(grant.name()));
+      }
+    }
     if (view.marks().lockOn(Subject.principal(principal.name())) != 0) {
       notes.add("The user is locked, and can run nothing until an unlock.");
     }

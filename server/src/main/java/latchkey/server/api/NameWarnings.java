@@ -11,6 +11,7 @@ import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.LoginName;
+import latchkey.model.Occasion;
 import latchkey.model.Platform;
 import latchkey.model.PlatformProfile;
 import latchkey.model.Policy;
@@ -49,7 +50,10 @@ final class NameWarnings {
               .filter(
                   name ->
                       devices.stream()
-                          .anyMatch(it -> after.privilege(name, it.name()) != Policy.NO_ROLE))
+                          .anyMatch(
+                              it ->
+                                  after.privilege(name, it.name(), Occasion.at(0))
+                                      != Policy.NO_ROLE))
               .sorted()
               .toList();
       String subject =

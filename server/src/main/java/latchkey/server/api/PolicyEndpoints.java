@@ -5,6 +5,7 @@ import latchkey.api.ExplainRequest;
 import latchkey.feed.View;
 import latchkey.model.LocalLocks;
 import latchkey.model.Need;
+import latchkey.model.Occasion;
 import latchkey.model.Principal;
 import latchkey.server.Broker;
 import latchkey.server.api.http.Call;
@@ -36,7 +37,14 @@ record PolicyEndpoints(Broker broker) {
     LocalLocks local = broker.localLocking().here();
     View view = broker.view();
     Principal user = Specs.knownPrincipal(view, Specs.required(request.user(), "user"));
-    var explanation = new Explanation(view, local, user, Specs.knownDevice(view, request.device()));
+    long timeMs = request.at() == null ? broker.timeMs() : GrantSpecs.timeMs(request.at(), "at");
+    var explanation =
+        new Explanation(
+            view,
+            local,
+            user,
+            Specs.knownDevice(view, request.device()),
+            new Occasion(timeMs, request.fromAddress()));
     return Bodies.reply(
         explanation.of(
             Specs.required(request.command(), "command"),

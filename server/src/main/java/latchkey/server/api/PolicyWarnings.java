@@ -7,8 +7,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Grant;
 import latchkey.model.LineKind;
@@ -29,8 +31,11 @@ final class PolicyWarnings {
 
   private final Map<Platform, Set<String>> deviceGroups = new HashMap<>();
 
+  private final Set<List<String>> kindsOfDevice;
+
   private PolicyWarnings(Estate estate) {
     this.estate = estate;
+    kindsOfDevice = estate.devices().values().map(Device::groups).collect(toSet());
     estate.accounts().values().forEach(it -> note(principalGroups, it.principal().groups()));
     estate
         .devices()
@@ -159,13 +164,26 @@ final class PolicyWarnings {
             .filter(it -> it.role().equals(role.name()))
             .toList();
     return grants.isEmpty()
-        || grants.stream().anyMatch(it -> it.deviceGroups().stream().anyMatch(groups::contains));
+        || grants.stream()
+            .anyMatch(
+                it ->
+                    it.coversDevicesIn(groups)
+                        || named(it).anyMatch(device -> device.platform().equals(platform)));
   }
 
   private boolean isIdle(Grant grant) {
-    return grant.principalGroups().stream().noneMatch(principalGroups::contains)
-        || deviceGroups.values().stream()
-            .noneMatch(groups -> grant.deviceGroups().stream().anyMatch(groups::contains));
+    boolean hasADevice =
+        grant.isPlain()
+            ? deviceGroups.values().stream().anyMatch(grant::coversDevicesIn)
+            : named(grant).anyMatch(grant::covers)
+                || kindsOfDevice.stream().anyMatch(grant::coversDevicesIn);
+    return !hasADevice
+        || (grant.principals().isEmpty()
+            && grant.principalGroups().stream().noneMatch(principalGroups::contains));
+  }
+
+  private Stream<Device> named(Grant grant) {
+    return grant.devices().stream().map(estate.devices()::get).filter(Objects::nonNull);
   }
 
   private static void note(Set<String> known, List<String> groups) {

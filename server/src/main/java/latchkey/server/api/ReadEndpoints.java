@@ -16,7 +16,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import latchkey.api.GrantSpec;
 import latchkey.api.ListReply;
 import latchkey.api.RecordKind;
 import latchkey.api.Slugs;
@@ -256,10 +255,11 @@ final class ReadEndpoints implements AutoCloseable {
             by.keySerial() == 0 ? null : Subject.key(self.name(), by.keySerial()).id(),
             Instant.ofEpochMilli(by.expiresAtMs()),
             Rows.grants(reader.view().estate(), grant -> grant.covers(self)).stream()
-                .map(
+                .filter(
                     it ->
-                        new GrantSpec(
-                            it.name(), it.principalGroups(), it.deviceGroups(), it.role()))
+                        !it.conditions().haveEndedAt(reader.enforced().timeMs())
+                            && !it.lacksApproval())
+                .map(GrantSpecs::of)
                 .toList(),
             reader.view().index(),
             reader.state()));
@@ -281,7 +281,10 @@ final class ReadEndpoints implements AutoCloseable {
     LocalLocks local = broker.localLocking().here();
     View view = broker.view();
     return new Reader(
-        by, view, new Rows.Enforced(view.marks(), local), broker.status().standing().label());
+        by,
+        view,
+        new Rows.Enforced(view.marks(), local, broker.timeMs()),
+        broker.status().standing().label());
   }
 
   private CompletableFuture<Reply> audited(Reader reader, Call call, Supplier<Reply> page) {

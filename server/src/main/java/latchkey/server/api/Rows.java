@@ -26,6 +26,7 @@ import latchkey.model.Grant;
 import latchkey.model.LocalLocks;
 import latchkey.model.Marks;
 import latchkey.model.Names;
+import latchkey.model.Occasion;
 import latchkey.model.Platforms;
 import latchkey.model.Principal;
 import latchkey.model.Subject;
@@ -61,7 +62,19 @@ final class Rows {
   }
 
   /** What the server that answers enforces. */
-  record Enforced(Marks marks, LocalLocks local) {
+  record Enforced(Marks marks, LocalLocks local, long timeMs) {
+    Predicate<Grant> giving(Estate estate, Principal principal, Device device) {
+      return it ->
+          it.covers(principal, device)
+              && estate.policy().isInForce(it, principal, device, Occasion.at(timeMs));
+    }
+
+    List<Grant> narrowAmong(List<Grant> grants) {
+      return grants.stream()
+          .filter(it -> !it.isPlain() && it.conditions().holdOn(Occasion.at(timeMs)))
+          .toList();
+    }
+
     boolean locks(Subject subject) {
       return marks.lockOn(subject) != 0
           || local.against(subject.principal(), subject.device()) != null;
@@ -71,10 +84,11 @@ final class Rows {
   /** Who or what one subject shares a grant with, and how many there are on all pages. */
   record Access(Stream<Map<String, Object>> rows, LongSupplier total) {}
 
-  /** The groups on one side of some grants. More grants do not make a test cost more. */
+  /** The groups on one side of some plain grants. More grants do not make a test cost more. */
   private record Reach(Set<String> groups, boolean isEverything) {
     static Reach of(List<Grant> grants, Function<Grant, List<String>> side) {
-      Set<String> groups = grants.stream().map(side).flatMap(List::stream).collect(toSet());
+      Set<String> groups =
+          grants.stream().filter(Grant::isPlain).map(side).flatMap(List::stream).collect(toSet());
       return new Reach(groups, groups.contains(Names.EVERYTHING));
     }
 
@@ -98,7 +112,7 @@ final class Rows {
           chosen(kind, estate.devices(), devices, choice, after, it -> choice.takes(it.groups()))
               .map(it -> with(status(it, enforced), Shape.DEVICE.shown(it.name(), it)));
       case ROLE -> chosen(Shape.ROLE, estate.policy().roles(), choice, after);
-      case GRANT -> chosen(Shape.GRANT, estate.policy().grants(), choice, after);
+      case GRANT -> chosen(Shape.GRANT, estate.policy().writtenGrants(), choice, after);
       case PLATFORM -> platforms(estate.platforms(), choice, after);
     };
   }
@@ -107,7 +121,11 @@ final class Rows {
   Access of(Principal principal, Estate estate, Enforced enforced, String after) {
     List<Grant> grants = grants(estate, grant -> grant.covers(principal));
     Reach reach = Reach.of(grants, Grant::deviceGroups);
-    Predicate<Device> wanted = device -> reach.covers(device.groups());
+    List<Grant> narrow = enforced.narrowAmong(grants);
+    Predicate<Device> wanted =
+        device ->
+            reach.covers(device.groups())
+                || narrow.stream().anyMatch(enforced.giving(estate, principal, device));
     return new Access(
         devices
             .after(after, estate.devices(), wanted)
@@ -115,7 +133,11 @@ final class Rows {
                 device ->
                     with(
                         Map.of("locked", enforced.locks(Subject.device(device.name()))),
-                        access(device.name(), estate, grants, grant -> grant.covers(device)))),
+                        access(
+                            device.name(),
+                            estate,
+                            grants,
+                            enforced.giving(estate, principal, device)))),
         () ->
             reach.isEverything()
                 ? estate.devices().buckets().stream().mapToLong(Collection::size).sum()
@@ -126,8 +148,11 @@ final class Rows {
   Access to(Device device, Estate estate, Enforced enforced, String after) {
     List<Grant> grants = grants(estate, grant -> grant.covers(device));
     Reach reach = Reach.of(grants, Grant::principalGroups);
+    List<Grant> narrow = enforced.narrowAmong(grants);
     Predicate<Account> wanted =
-        it -> it.principal().takesGrants() && reach.covers(it.principal().groups());
+        it ->
+            (it.principal().takesGrants() && reach.covers(it.principal().groups()))
+                || narrow.stream().anyMatch(enforced.giving(estate, it.principal(), device));
     return new Access(
         accounts
             .after(after, estate.accounts(), wanted)
@@ -135,7 +160,11 @@ final class Rows {
                 it ->
                     with(
                         status(it, enforced),
-                        access(nameOf(it), estate, grants, grant -> grant.covers(it.principal())))),
+                        access(
+                            nameOf(it),
+                            estate,
+                            grants,
+                            enforced.giving(estate, it.principal(), device)))),
         () -> estate.accounts().values().filter(wanted).count());
   }
 

@@ -1,11 +1,13 @@
 package latchkey.server.api;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import latchkey.api.GrantSpec;
 import latchkey.api.PlatformSpec;
 import latchkey.api.RecordKind;
 import latchkey.model.Account;
@@ -148,7 +150,19 @@ record Shape<T>(RecordKind kind, List<Field<T>> fields) {
           List.of(
               new Shown<>("principal_groups", Grant::principalGroups),
               new Shown<>("device_groups", Grant::deviceGroups),
-              new Shown<>("role", Grant::role)));
+              new Shown<>("role", Grant::role),
+              ofGrant("principals", GrantSpec::principals),
+              ofGrant("devices", GrantSpec::devices),
+              ofGrant("all_device_groups", GrantSpec::allDeviceGroups),
+              ofGrant("from_addresses", GrantSpec::fromAddresses),
+              ofGrant("from", GrantSpec::from),
+              ofGrant("until", GrantSpec::until),
+              ofGrant("on_request", GrantSpec::onRequest)));
+
+  private static Shown<Grant> ofGrant(String name, Function<GrantSpec, @Nullable Object> field) {
+    return new Shown<>(
+        name, grant -> requireNonNullElse(field.apply(GrantSpecs.of(grant)), List.of()), true);
+  }
 
   private static Shown<PlatformProfile> ofPlatform(
       String name, Function<PlatformSpec, @Nullable Object> field) {

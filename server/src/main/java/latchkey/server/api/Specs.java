@@ -95,7 +95,7 @@ final class Specs {
     return requireNonNullElse(values, List.of());
   }
 
-  private static List<String> groups(@Nullable List<String> names, String field) {
+  static List<String> groups(@Nullable List<String> names, String field) {
     return listed(names, field).stream().map(Slugs::group).toList();
   }
 
@@ -320,12 +320,8 @@ final class Specs {
     }
   }
 
-  static Grant grant(GrantSpec spec) {
-    return new Grant(
-        required(spec.name(), "name"),
-        groups(required(spec.principalGroups(), "principal_groups"), "principal_groups"),
-        groups(required(spec.deviceGroups(), "device_groups"), "device_groups"),
-        required(spec.role(), "role"));
+  Grant grant(GrantSpec spec) {
+    return GrantSpecs.grant(spec, level);
   }
 
   private static <K extends Enum<K>> K choice(K[] kinds, @Nullable String word) {

@@ -132,7 +132,7 @@ final class SyncPlan {
     if (job == null || !job.principal().adminRights().contains(AdminRight.SYNC)) {
       throw Refused.invalid("There is no job " + name + " with the admin right sync.");
     }
-    return new SyncScope(job.principal());
+    return new SyncScope(job.principal(), before.policy());
   }
 
   private List<Person> peopleIn(SyncRequest request) {

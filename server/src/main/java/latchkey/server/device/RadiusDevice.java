@@ -87,7 +87,8 @@ final class RadiusDevice extends KnownDevice implements Client {
 
   private byte[] offer(Asker asker, Estate estate) {
     Device record = requireNonNullElse(estate.deviceAt(asker.address()), device);
-    Rights rights = estate.rights(asker.line().user(), record.name());
+    Rights rights =
+        estate.rights(asker.line().user(), record.name(), asker.occasion(broker.timeMs()));
     return rights == null
         ? new byte[0]
         : ACCEPTANCES.encode(
@@ -113,7 +114,10 @@ final class RadiusDevice extends KnownDevice implements Client {
   }
 
   private @Nullable Rights rightsOf(Asker asker) {
-    return broker.view().estate().rights(asker.line().user(), device.name());
+    return broker
+        .view()
+        .estate()
+        .rights(asker.line().user(), device.name(), asker.occasion(broker.timeMs()));
   }
 
   private Asker asker(Packet request) {

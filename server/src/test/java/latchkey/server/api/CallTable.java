@@ -69,8 +69,13 @@ final class CallTable {
     /** The status and the code. */
     String expected(Caller caller) {
       if (allowed.contains(caller)) {
-        // The lab has no provider, and IdentityIT has the rest.
-        return path().startsWith("/v1/sso/") ? "503 no_sso" : "200";
+        // The lab has no provider and no requests. IdentityIT and ChangeWindowsIT have the rest.
+        return switch (path()) {
+          case "/v1/sso/attempts", "/v1/sso/proofs" -> "503 no_sso";
+          case "/v1/role-requests" -> "403 no_role";
+          case "/v1/approvals", "/v1/denials" -> "404 unknown_subject";
+          default -> "200";
+        };
       }
       if (allowed.contains(INVITATION) && caller != Caller.NOBODY) {
         return "401 bad_invitation";
@@ -109,6 +114,13 @@ final class CallTable {
           get("/v1/cluster", SIGNED_IN),
           get("/v1/homes?region=west", SIGNED_IN),
           get("/v1/whoami", SIGNED_IN),
+          get("/v1/requests", SIGNED_IN),
+          new Row(
+              "/v1/role-requests",
+              "{'request_id': '$ID', 'role': 'operator', 'devices': ['west-ios-0'], 'duration': '1h', 'reason': 'r'}",
+              SIGNED_IN),
+          new Row("/v1/approvals", "{'request_id': '$ID', 'id': 'operator'}", SIGNED_IN),
+          new Row("/v1/denials", "{'request_id': '$ID', 'id': 'operator'}", SIGNED_IN),
           get("/v1/access", SIGNED_IN),
           get("/v1/access?principal=$SELF", SIGNED_IN),
           new Row("/v1/tokens", "{'device': 'west-ios-0'}", without(SIGNED_IN, SYNC)),

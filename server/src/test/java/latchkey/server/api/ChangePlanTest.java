@@ -40,6 +40,7 @@ import latchkey.model.Keyring;
 import latchkey.model.Layout;
 import latchkey.model.LocalLocks;
 import latchkey.model.Marks;
+import latchkey.model.Occasion;
 import latchkey.model.Passwords;
 import latchkey.model.Prefix;
 import latchkey.model.Role;
@@ -183,7 +184,8 @@ class ChangePlanTest {
             new View(1, level, estate, Marks.NONE, Map.of()),
             LocalLocks.NONE,
             estate.accounts().get("j").principal(),
-            estate.devices().get("r1"));
+            estate.devices().get("r1"),
+            Occasion.at(0));
     String line = "sudo -p your password reboot";
 
     assertThat(explanation.of(line, List.of()).permit()).isTrue();
@@ -205,7 +207,8 @@ class ChangePlanTest {
             new View(1, level, estate, Marks.NONE, Map.of()),
             LocalLocks.NONE,
             estate.accounts().get("j").principal(),
-            estate.devices().get("r1"));
+            estate.devices().get("r1"),
+            Occasion.at(0));
 
     assertThat(explanation.of("ping", List.of()).permit()).isTrue();
     assertThat(explanation.of("show arp", List.of()))

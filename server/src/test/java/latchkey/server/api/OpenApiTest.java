@@ -12,6 +12,7 @@ import latchkey.api.ChangeReply;
 import latchkey.api.ChangesRequest;
 import latchkey.api.CloseRequest;
 import latchkey.api.ClusterReply;
+import latchkey.api.DecisionRequest;
 import latchkey.api.EnrolmentRequest;
 import latchkey.api.ExplainReply;
 import latchkey.api.ExplainRequest;
@@ -23,7 +24,9 @@ import latchkey.api.LocksReply;
 import latchkey.api.LoginsReply;
 import latchkey.api.MarksRequest;
 import latchkey.api.Problem;
+import latchkey.api.RequestsReply;
 import latchkey.api.ResealRequest;
+import latchkey.api.RoleRequest;
 import latchkey.api.SignInReply;
 import latchkey.api.SignInRequest;
 import latchkey.api.StatusReply;
@@ -70,6 +73,9 @@ class OpenApiTest {
         AuditReply.class,
         ListReply.class,
         WhoamiReply.class,
+        RoleRequest.class,
+        DecisionRequest.class,
+        RequestsReply.class,
         StatusReply.class,
         ClusterReply.class,
         Problem.class

@@ -10,6 +10,7 @@ import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
 import latchkey.model.Grant;
+import latchkey.model.Occasion;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
 import latchkey.model.ReplyAttributes;
@@ -88,6 +89,9 @@ class RepliesTest {
           new Edit.PutGrant(new Grant(role.name(), List.of("*"), List.of("*"), role.name())));
     }
     return String.join(
-        " ", new Replies(Duration.ofMinutes(90)).tacacs(editor.done().rights("ann", "d")).all());
+        " ",
+        new Replies(Duration.ofMinutes(90))
+            .tacacs(editor.done().rights("ann", "d", Occasion.at(0)))
+            .all());
   }
 }

@@ -12,6 +12,7 @@ import latchkey.feed.Mirror;
 import latchkey.feed.Page;
 import latchkey.feed.Sample;
 import latchkey.fuzz.Target;
+import latchkey.model.Occasion;
 import latchkey.wire.Level;
 
 /**
@@ -68,7 +69,8 @@ public final class SnapshotFuzzer implements Target {
   /** A view that was restored must be fit to answer from, and to be written again. */
   private static void checkUsable(Union union) {
     assertThat(union.view().index() == INCREMENT.through()).isEqualTo(union.unopened().isEmpty());
-    assertThat(union.view().estate().privilege("alice", "core-1")).isBetween(-1, 15);
+    assertThat(union.view().estate().privilege("alice", "core-1", Occasion.at(0)))
+        .isBetween(-1, 15);
     assertThat(Image.assemble(new Image(union.view()).allParts()).index())
         .isEqualTo(union.view().index());
   }

@@ -27,6 +27,7 @@ import latchkey.model.Layout;
 import latchkey.model.LostHistory;
 import latchkey.model.Mark;
 import latchkey.model.Marks;
+import latchkey.model.Occasion;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
 import latchkey.model.SignIn;
@@ -120,7 +121,7 @@ class AuditReplayTest {
     lines.removeFirst();
 
     assertThat(replay()).anyMatch(note -> note.startsWith("Grant noc-views is removed"));
-    assertThat(restored.view().estate().rights("alice", "core-1")).isNull();
+    assertThat(restored.view().estate().rights("alice", "core-1", Occasion.at(0))).isNull();
   }
 
   @Test

@@ -28,6 +28,7 @@ import latchkey.model.Grant;
 import latchkey.model.LocalLocks;
 import latchkey.model.Mark;
 import latchkey.model.Marks;
+import latchkey.model.Occasion;
 import latchkey.model.Policy;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
@@ -43,7 +44,7 @@ import tools.jackson.databind.JsonNode;
 
 class RowsTest {
   private static final Rows.Choice ALL = new Rows.Choice(null, null, null);
-  private static final Rows.Enforced NO_LOCKS = new Rows.Enforced(Marks.NONE, LocalLocks.NONE);
+  private static final Rows.Enforced NO_LOCKS = new Rows.Enforced(Marks.NONE, LocalLocks.NONE, 0);
 
   private final Rows rows = new Rows();
   private Estate estate = Estate.EMPTY;
@@ -85,7 +86,8 @@ class RowsTest {
           .forEach(
               it ->
                   minted.put(
-                      who.name() + " " + it.name(), estate.privilege(who.name(), it.name())));
+                      who.name() + " " + it.name(),
+                      estate.privilege(who.name(), it.name(), Occasion.at(0))));
       List<JsonNode> listed = pages(7, after -> rows.of(who, estate, NO_LOCKS, after).rows());
       listed.forEach(
           row -> byPrincipal.put(who.name() + " " + name(row), row.get("privilege").asInt()));
