@@ -35,3 +35,15 @@ A denial is a state, not an end time, for the opposite reason.
 - Whoever took a leaver's name would have inherited its named grants. A removal strikes the name.
 - A replay takes an `edit` record's kind from its field names, so a field called `role` or `device` would have removed that role or device.
 - Anybody can now cause a change, and each costs every process a copy of the grants' map. So ended requests count toward the limit of 20 for a minute.
+
+## What 10,000 timed grants cost
+
+`bench/peak.py --timed-grants 10000`, in turn with the commit before this feature, which has none. Every answer was right.
+
+| | Cores | A redemption's p50, ms | A cached command's p50, ms | Cores that the host withheld |
+|---|---|---|---|---|
+| Before | 8.03, 8.26, 8.19 | 8.2, 4.6, 4.8 | 0.50, 0.29, 0.29 | 1.9, 0.1, 0.6 |
+| With them | 7.95, 8.38, 8.32 | 10.4, 6.0, 13.5 | 0.64, 0.35, 1.03 | 2.6, 0.5, 2.8 |
+
+Cores are within 2%. Waits were longer in all three pairs, but the host withheld more in each of those runs too, and records, which ask about no rights,
+slowed by as much. So the waits are not shown to be equal, and a quiet host must settle it.
