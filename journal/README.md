@@ -5,3 +5,70 @@ guesses, and the choice. An entry tells how things stood when it was written; [`
 
 "The design" is the plan that the project started from. [Architecture](../docs/architecture.md) and
 [Promises](../docs/promises.md) describe what became of it.
+
+The main decisions are below. Entries whose names begin with `k` and a number, `n-` or `c-` are about single bugs and checks.
+
+## The shape of the system
+
+- [The baseline](baseline.md)
+- [The consensus library, and what we replaced in it](consensus-library.md)
+- [Who owns a token](token-ownership.md)
+- [The feed: deltas and images of an immutable view](the-feed.md)
+- [Leases](leases.md)
+- [Two clocks that disagree](two-clocks.md)
+- [The floor: from the model to real files](floor.md)
+- [Feature levels](feature-levels.md)
+- [Splitting the build into modules](modules.md)
+
+## Logins and revocation
+
+- [Retiring login names](retiring-login-names.md)
+- [A shard that counts no shells](a-shard-that-counts-no-shells.md)
+- [Caching lines](line-cache.md)
+- [One-time codes that work once](code-replay.md)
+- [Shutting somebody out of a cut region](local-locks.md)
+- [Disconnecting revoked RADIUS logins](radius-disconnect.md)
+- [Denying in time after a pause](denying-in-time-after-a-pause.md)
+
+## Regions
+
+- [Partial heals, and heals after the ceiling](partial-heals.md)
+- [Marks go ahead of bulk edits](marks-ahead-of-bulk-edits.md)
+- [Standing in for a region](standing-in-for-a-region.md)
+- [Draining a region](draining-a-region.md)
+- [Adding shards](adding-shards.md)
+- [Restoring the directory](restoring-the-directory.md)
+
+## Speed and load
+
+- [The login path](login-path.md)
+- [A cheaper login](a-cheaper-login.md)
+- [The device path at the peak](the-device-path-at-the-peak.md)
+- [Holding back new work](holding-back-new-work.md)
+- [One job sends half](one-job-sends-half.md)
+- [What one of many servers costs](a-cheap-server.md)
+- [Replacing a leader sooner](replacing-a-leader-sooner.md)
+- [Ten times the peak](ten-times-the-peak.md)
+
+## People and policy
+
+- [Single sign-on](single-sign-on.md)
+- [Syncing engineers from LDAP](syncing-from-ldap.md)
+- [Change windows](change-windows.md)
+- [Narrower admin rights](narrower-admin-rights.md)
+- [Patterns that no process can survive](patterns.md)
+- [A platform as a record](platforms-as-records.md)
+
+## The audit log
+
+- [Where the audit log's second copy lives](audit-copies.md)
+- [Copying a server's bytes, not its records](audit-segments.md)
+- [Exporting the audit log](exporting-the-audit-log.md)
+
+## Testing
+
+- [The simulation](simulation.md)
+- [Checking a drill](checking-a-drill.md)
+- [Checking from outside](checking-from-outside.md)
+- [Running the tests in lanes](tests-in-lanes.md)
+- [Fuzzing past the digests](fuzzing.md)

@@ -1,0 +1,48 @@
+#!/usr/bin/env python3
+"""Checks that each link in the manual leads to a file of this checkout, and to a heading in it.
+
+The journal's entries are left out, since they tell how things once stood. No web link is followed.
+"""
+
+import functools
+import re
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+
+
+def prose(page: Path) -> str:
+    return re.sub(r"(?ms)^ *```.*?^ *```", "", page.read_text(encoding="utf-8"))
+
+
+@functools.cache
+def anchors(page: Path) -> set[str]:
+    headings = re.findall(r"(?m)^#+ (.*)", prose(page))
+    return {re.sub(r"[^\w -]", "", it.lower()).replace(" ", "-") for it in headings}
+
+
+def broken_links(page: Path) -> Iterator[str]:
+    for link in re.findall(r"\]\(([^):\s]+)\)", re.sub(r"`[^`\n]*`", "", prose(page))):
+        name, _, anchor = link.partition("#")
+        target = page.parent / name if name else page
+        if not target.exists() or (anchor and anchor not in anchors(target)):
+            yield link
+
+
+def main() -> int:
+    listing = ["git", "ls-files", "*.md", ":!journal"]
+    pages = subprocess.check_output(listing, cwd=ROOT, text=True).splitlines()
+    faults = [
+        f"{page}: nothing is at {link}"
+        for page in [*pages, "journal/README.md"]
+        for link in broken_links(ROOT / page)
+    ]
+    print("\n".join(faults) or f"The links of {len(pages)} pages hold.")
+    return 1 if faults else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
