@@ -2,7 +2,8 @@
 """Measures how long logins stall when a shard's leader is killed, and when it falls silent.
 
 It uses the lab and the load of peak.py. A stall is the longest wait of any mint or redemption from
-the fault until 3 s after it. Every answer is checked. The last line printed is JSON.
+the fault until 3 s after it. The 4 s before the fault give the usual waits, so rising rates show the
+most that a server and a shard carry. Every answer is checked. The last line printed is JSON.
 """
 
 import argparse
@@ -20,9 +21,9 @@ from pathlib import Path
 import peak
 
 FAULTS = {"killed": (signal.SIGKILL, "start"), "silent": (signal.SIGSTOP, "resume")}
-BEFORE_S, AFTER_S = 12, 3
+BEFORE_S, USUAL_S, AFTER_S = 12, 4, 3
 SAMPLE = struct.Struct("=qiii")
-LOGIN_KINDS = (0, 1)
+LOGIN_KINDS, REDEMPTION_KINDS, COMMAND_KINDS = (0, 1), (1,), (2, 3, 4)
 
 
 def newest_leader(args: argparse.Namespace, members: list[str]) -> tuple[int, str]:
@@ -35,13 +36,23 @@ def newest_leader(args: argparse.Namespace, members: list[str]) -> tuple[int, st
     )
 
 
-def trial(args: argparse.Namespace, region: peak.Json, fault: str) -> peak.Json:
+def usual(samples: bytes, kinds: tuple[int, ...], until: float) -> peak.Json:
+    waits = sorted(
+        wait_us / 1000
+        for due_ns, wait_us, kind, _ in SAMPLE.iter_unpack(samples)
+        if kind in kinds and until - USUAL_S <= due_ns / 1e9 + wait_us / 1e6 < until
+    )
+    ranks = {f"p{it}_ms": round(waits[len(waits) * it // 100], 1) for it in (50, 99) if waits}
+    return {"per_s": len(waits) // USUAL_S, **ranks}
+
+
+def trial(args: argparse.Namespace, region: peak.Json, fault: str, rate: float) -> peak.Json:
     server, members = region["servers"][0], [it["id"] for it in region["stores"]]
     command = peak.pinned(peak.CPUS.load, args.dir / "peakload", "-i", args.dir / "load")
     command += ["-p", peak.port_of(server["tacacs"]), "-a", peak.port_of(server["api"]), "-S"]
     command += [f"-t{max(2, len(peak.CPUS.load) // 2)}", "-m128", f"-o{args.dir}/samples"]
     with peak.start_load(
-        [*command, f"-r{args.rate}", "-w4", f"-d{BEFORE_S + AFTER_S - 4}"]
+        [*command, *args.load.split(), f"-r{rate}", "-w4", f"-d{BEFORE_S + AFTER_S - 4}"]
     ) as load:
         assert load.stdout
         load.stdout.readline()  # Its connections are open.
@@ -56,12 +67,17 @@ def trial(args: argparse.Namespace, region: peak.Json, fault: str) -> peak.Json:
         report = load.stdout.read()
     undo = [args.checkout / "latchkey", "lab", FAULTS[fault][1], old[1], "--dir", args.dir]
     subprocess.run(peak.pinned(peak.CPUS.cluster, *undo), check=True, stdout=subprocess.DEVNULL)
+    samples = (args.dir / "samples").read_bytes()
+    (args.dir / "samples").unlink()
     logins = [
         (due_ns / 1e9 - began, wait_us / 1e6)
-        for due_ns, wait_us, kind, _ in SAMPLE.iter_unpack((args.dir / "samples").read_bytes())
+        for due_ns, wait_us, kind, _ in SAMPLE.iter_unpack(samples)
         if kind in LOGIN_KINDS and due_ns / 1e9 + wait_us / 1e6 >= began
     ]
     result = {
+        "rate": rate,
+        "redemptions": usual(samples, REDEMPTION_KINDS, began),
+        "commands": usual(samples, COMMAND_KINDS, began),
         "stall_ms": round(1000 * max(wait for _, wait in logins)),
         "first_answer_ms": round(1000 * min(due + wait for due, wait in logins if due > 0.02)),
         "election_ms": round(1000 * election_s),
@@ -75,8 +91,11 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--checkout", type=lambda text: Path(text).resolve(), default=peak.BENCH.parent)
-    add("--rate", type=float, default=3000, help="logins a second")
-    add("--trials", type=int, default=5, help="of each fault")
+    add("--rate", type=float, nargs="+", default=[3000], help="logins a second, each in turn")
+    add("--trials", type=int, default=5, help="of each fault at each rate")
+    add("--fault", choices=FAULTS, nargs="+", default=list(FAULTS))
+    add("--devices", type=int, default=45000, help="in all three regions")
+    add("--load", default="", help="more options for peakload.c, such as --load=-E")
     parser.set_defaults(sign_ins=0, seconds=0)
     args = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="latchkey-bench-") as folder:
@@ -86,7 +105,8 @@ def main() -> int:
         with peak.running_lab(args) as lab:
             peak.write_input(args.dir, lab, "ios")
             region = lab["regions"][0]
-            results = {it: [trial(args, region, it) for _ in range(args.trials)] for it in FAULTS}
+            rates = [rate for rate in args.rate for _ in range(args.trials)]
+            results = {it: [trial(args, region, it, rate) for rate in rates] for it in args.fault}
     print(json.dumps(results))
     return 0 if all(it["right"] for trials in results.values() for it in trials) else 1
 

@@ -141,7 +141,12 @@ def add_timed_grants(args: argparse.Namespace, lab: Json) -> None:
 def running_lab(args: argparse.Namespace) -> Iterator[Json]:
     latchkey = args.checkout / "latchkey"
     engineers = max(20, int(args.sign_ins * args.seconds))
-    options = ["--servers=1", "--devices=45000", "--jobs=1200", f"--engineers={engineers}"]
+    options = [
+        "--servers=1",
+        f"--devices={args.devices}",
+        "--jobs=1200",
+        f"--engineers={engineers}",
+    ]
     options += [f"--pin=west-server-0={listed(CPUS.server)}"]
     options += [f"--pin=west-store-0-{n}={listed(CPUS.stores)}" for n in range(3)]
     try:
@@ -230,6 +235,7 @@ def arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("--checkout", type=lambda text: Path(text).resolve(), default=BENCH.parent)
     add("--rate", type=float, default=3000, help="logins a second")
+    add("--devices", type=int, default=45000, help="in all three regions")
     add("--mix", choices=["ios", "all"], default="ios", help="all: six platforms, reused ports")
     add("--first-rate", type=float, help="for 8 s beforehand; default: a fifth of --rate")
     add("--warmup", type=float, default=20, help="seconds after the step to --rate")
