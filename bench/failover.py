@@ -74,12 +74,13 @@ def trial(args: argparse.Namespace, region: peak.Json, fault: str, rate: float) 
         for due_ns, wait_us, kind, _ in SAMPLE.iter_unpack(samples)
         if kind in LOGIN_KINDS and due_ns / 1e9 + wait_us / 1e6 >= began
     ]
+    answers = [due + wait for due, wait in logins if due > 0.02]
     result = {
         "rate": rate,
         "redemptions": usual(samples, REDEMPTION_KINDS, began),
         "commands": usual(samples, COMMAND_KINDS, began),
         "stall_ms": round(1000 * max(wait for _, wait in logins)),
-        "first_answer_ms": round(1000 * min(due + wait for due, wait in logins if due > 0.02)),
+        "first_answer_ms": round(1000 * min(answers)) if answers else None,
         "election_ms": round(1000 * election_s),
         "right": load.returncode == 0,
     }
