@@ -83,3 +83,36 @@ At 17,000 logins a second the p99 rose from 38 to 68 ms, to 93 to 263. An earlie
 | Finish a redemption on the device's thread | Its reply would queue twice behind that thread's accounting replies. And the line cache must take answers in the order in which they came |
 | A cheaper state machine | `StepCost` gives 31 µs a login with no part over 10%. It is look-ups that miss the CPU's caches |
 | Let members take their snapshots at different times | On separate machines that turns one slow moment into two |
+
+## A second look at logins alone
+
+**The p99 at 17,000 logins a second is no worse than 0.4.0's.** The figures above were from windows of 3 s. These are of 15 s after 12 s of warm-up, with a7b024c6 and ab7a5eb9 in turn on 32 CPUs that did nothing else.
+
+| A redemption, ms | 0.4.0 | ab7a5eb9 |
+|---|---|---|
+| p50 | 222, 113, 19 | 13, 12, 11 |
+| p99 | 636, 467, 74 | 140, 42, 67 |
+| CPUs that the host withheld | 0.17, 0.92, 0.03 | 0.05, 0.09, 0.04 |
+
+Most seconds have no wait over 60 ms, and about one in ten has one of 100 to 200. So a window of 3 s shows whether it met such a second. Several of those came with a marking of the heap, whose pauses take 10 to 28 ms each. We suspect the members' snapshots, and did not show it.
+
+On a slower machine that ends near 17,000 a second, the server's loop was 0.7 busy and the leader's 0.58. So the leader's is not always the busiest thread.
+
+| The server's loop, when full | Share |
+|---|---|
+| Finishing redemptions: the audit record, and a second hash of the token | 16% |
+| The line cache. Half of it makes room, since this load never logs out | 15% |
+| Taking turns and starting calls | 15% |
+| TLS and the send | 8% |
+| Waking the devices' threads | 6% |
+
+We guessed that requests travel in one convoy, so that each loop rests while the other works. Each row is one window of 4 s, while the host withheld 0.9 to 4 CPUs. A gain under a tenth would not show.
+
+| Tried | The most logins a second |
+|---|---|
+| Nothing, first and last | 17,238 and 16,205 |
+| 3,200 HTTPS connections in place of 1,024, under a profiler | 15,635 |
+| The link sends each 8 KB at once, and not at the end of the turn | 16,636 |
+| That, and the leader appends each 64 commands at once, with up to eight entries in flight | 16,756 |
+
+None was kept.

@@ -1,6 +1,6 @@
 # Ten times the peak
 
-The first sections are of 0.1.0, in one region. [The last](#in-all-three-regions) is of 0.3.0, in all three and with the workload's faults.
+The first sections are of 0.1.0, in one region. [The last](#in-all-three-regions) is of 0.3.0, in all three and with the workload's faults. [A later run](the-most-a-server-carries.md#ten-times-the-peak) had 15 shards.
 
 One region carried 631,000 authorizations and 30,000 logins a second with no wrong answer in 53 million, no time-out, and
 more load for each core than at the peak. **The waits at that size are not known**, because the load fell seconds behind.
