@@ -64,7 +64,7 @@ Some commands were seconds late long before any fault.
 - **The leader's kill** had a successor in 0.18 s, and no mint was held up in the next six seconds. The report's three examples of P12 came 17 s later, all at `east-server-2`, which was losing 3.2 of its 8 cores.
 - **The server's kill** sent its devices to `west-server-2`, through two tunnels. That machine was losing 3.0 of its 6 cores, and had 0.35 idle. Nearly all of the report's examples of silence are there, from 118 s to the end.
   They went on after the killed server was launched again at 125 s. It took 7.9 s to answer, and one probe of a revoked shell timed out there at 138 s. We did not find whether the requests were lost in a tunnel or waited in the server.
-- **Before the run**, 73 writers saved the million marks at once, and servers in every region lost their leases: `east-server-1` for 5 s, and `west-server-2` for 19. The directory's members logged writes of 0.2 to 0.8 s.
+- **Before the run**, 73 writers saved the million marks at once, and 71 of the 73 servers lost their leases: `east-server-1` for 5 s, and `west-server-2` for 19. The directory's members logged writes of 0.2 to 0.8 s.
   No command was being sent, so the checker saw only four refused sign-ins. Under traffic, good commands would have been denied. This is not fixed.
 
 So the question is half answered. A shard of about 1,900 logins a second changed its leader with no denial, and servers and stores took 152 cores against the target's 100. The waits at this size are still not known.
