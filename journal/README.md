@@ -49,6 +49,7 @@ The main decisions are below. Entries whose names begin with `k` and a number, `
 - [What one of many servers costs](a-cheap-server.md)
 - [Replacing a leader sooner](replacing-a-leader-sooner.md)
 - [Ten times the peak](ten-times-the-peak.md)
+- [The most that a server carries, and ten times the peak again](the-most-a-server-carries.md)
 
 ## People and policy
 
