@@ -116,3 +116,12 @@ We guessed that requests travel in one convoy, so that each loop rests while the
 | That, and the leader appends each 64 commands at once, with up to eight entries in flight | 16,756 |
 
 None was kept.
+
+**Finishing a redemption on the device's thread gains 8%.** The line cache stays on the loop. These are three alternating runs of 8 s, on 32 quiet CPUs.
+
+| | As it is | 74e615e4, on the branch `logins-finish` |
+|---|---|---|
+| The most logins a second | 23,800, 23,221, 23,131 | 25,129, 24,293, 25,439 |
+| The server's loop, cores | 0.57, 0.57, 0.56 | 0.47, 0.46, 0.48 |
+
+It is not merged. Its reply queues twice on a thread that is the first to fill under whole sessions, and no fault drill has run with it.
