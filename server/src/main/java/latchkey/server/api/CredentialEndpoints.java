@@ -12,6 +12,7 @@ import latchkey.server.Broker;
 import latchkey.server.Mints.MintedToken;
 import latchkey.server.SignIns;
 import latchkey.server.SignIns.SignedIn;
+import latchkey.server.api.http.Browsers;
 import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
 import latchkey.server.api.http.Rejection;
@@ -32,7 +33,7 @@ record CredentialEndpoints(Broker broker, SsoEndpoints sso) {
         Endpoint.post(
             "/v1/sign-ins",
             _ -> Bodies.SMALL_BYTES,
-            call -> signIn(call).thenApply(CredentialEndpoints::reply)),
+            call -> signIn(call).thenApply(signedIn -> reply(signedIn, call.isFromConsole()))),
         Endpoint.post(
             "/v1/tokens",
             _ -> Bodies.SMALL_BYTES,
@@ -124,14 +125,18 @@ record CredentialEndpoints(Broker broker, SsoEndpoints sso) {
         && broker.localLocking().here().all().isEmpty();
   }
 
-  private static Reply reply(SignedIn signedIn) {
-    return Reply.json(
-        StreamedJson.object(
-            json -> {
-              json.writeStringProperty("credential", signedIn.credential());
-              json.writeStringProperty("id", signedIn.signIn().subject().id());
-              json.writeStringProperty("expires_at", time(signedIn.signIn().expiresAtMs()));
-            }));
+  private static Reply reply(SignedIn signedIn, boolean inACookie) {
+    Reply reply =
+        Reply.json(
+            StreamedJson.object(
+                json -> {
+                  if (!inACookie) {
+                    json.writeStringProperty("credential", signedIn.credential());
+                  }
+                  json.writeStringProperty("id", signedIn.signIn().subject().id());
+                  json.writeStringProperty("expires_at", time(signedIn.signIn().expiresAtMs()));
+                }));
+    return inACookie ? Browsers.keeping(signedIn.credential(), reply) : reply;
   }
 
   private static Reply reply(MintedToken minted) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One request. Its body is empty until the endpoint has admitted it and it has arrived. */
 public final class Call {
-  private static final String BEARER = "Bearer ";
+  static final String BEARER = "Bearer ";
   private static final long SLOW_MS = 1000;
 
   /** A command's sign-in and its handshakes count toward its age, and take less than this. */
@@ -33,6 +33,8 @@ public final class Call {
 
   private final QueryStringDecoder target;
   private final @Nullable String authorization;
+  private final boolean fromConsole;
+  private final boolean fromAnotherSite;
   private final InetSocketAddress peer;
   private final List<byte[]> chunks = new ArrayList<>(1);
   private final long declaredBytes;
@@ -50,7 +52,12 @@ public final class Call {
     this.arrivedNanos = arrivedNanos;
     this.stalls = stalls;
     this.target = new QueryStringDecoder(head.uri());
-    this.authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
+    this.fromConsole = Browsers.isConsole(head.headers());
+    this.fromAnotherSite = Browsers.isFromAnotherSite(head.headers());
+    this.authorization =
+        fromConsole
+            ? Browsers.authorization(head.headers())
+            : head.headers().get(HttpHeaderNames.AUTHORIZATION);
     this.peer = peer;
     this.ageMs = ageIn(head.headers().get(RequestAge.HEADER));
     this.declaredBytes =
@@ -116,6 +123,15 @@ public final class Call {
   /** By the headers. */
   public boolean exceeds(int bytes) {
     return declaredBytes > bytes;
+  }
+
+  /** Whether its credential comes and goes in a cookie. */
+  public boolean isFromConsole() {
+    return fromConsole;
+  }
+
+  boolean isFromAnotherSite() {
+    return fromAnotherSite;
   }
 
   public String bearer() {

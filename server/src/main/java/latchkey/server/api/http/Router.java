@@ -12,6 +12,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Instant;
+import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +48,10 @@ final class Router {
     }
     if (!endpoint.method().equals(method.name())) {
       throw new Rejection(405, "wrong_method", "This path takes " + endpoint.method() + ".");
+    }
+    // A link from elsewhere may lead to the console's page, as a provider's redirect does.
+    if (call.isFromAnotherSite() && !endpoint.path().equals("/")) {
+      throw new Rejection(403, "cross_site", "A page of another site may not use this server.");
     }
     return endpoint;
   }
@@ -86,6 +92,10 @@ final class Router {
         .set(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
         .setInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().length)
         .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+    reply.headers().forEach(response.headers()::set);
+    if (call.isFromConsole()) {
+      response.headers().set(HttpHeaderNames.DATE, Date.from(Instant.now()));
+    }
     if (reply.retryAfterS() > 0) {
       response.headers().setInt(HttpHeaderNames.RETRY_AFTER, reply.retryAfterS());
     } else if (reply.status() == 401) {

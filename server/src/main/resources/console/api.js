@@ -1,0 +1,61 @@
+// Calls the API of the server that served this page. The credential travels in a cookie.
+
+const PATIENCE_MS = 20_000;
+
+let clockOffsetMs = 0;
+
+/** A laptop's own clock may be wrong by more than a token's lifetime. */
+export const serverNowMs = () => Date.now() + clockOffsetMs;
+
+/** The server's problem document. `status` is 0 if no answer came. */
+export class Problem extends Error {
+  constructor(document) {
+    super(document.detail);
+    Object.assign(this, document);
+  }
+
+  /** Whether the request may have taken effect all the same. */
+  get inDoubt() {
+    return this.status === 0 || (this.status >= 500 && this.status !== 503);
+  }
+}
+
+async function request(path, options) {
+  let response, reply;
+  try {
+    response = await fetch(path, {
+      ...options,
+      headers: { "Latchkey-Console": "1", "Content-Type": "application/json" },
+      signal: AbortSignal.timeout(PATIENCE_MS),
+    });
+    reply = await response.json();
+  } catch {
+    throw new Problem({ status: 0, detail: "This server did not answer." });
+  }
+  clockOffsetMs = Date.parse(response.headers.get("Date")) - Date.now() || 0;
+  if (response.ok) return reply;
+  const problem = new Problem({ ...reply, status: response.status });
+  if (response.status === 401) dispatchEvent(new CustomEvent("unauthorized", { detail: problem }));
+  throw problem;
+}
+
+/** Empty parameters are left out. */
+export function get(path, parameters = {}) {
+  const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
+  return request(`${path}?${query}`);
+}
+
+export function post(path, body = {}) {
+  return request(path, { method: "POST", body: JSON.stringify(body) });
+}
+
+/** Retries under one request id. Only a success settles an attempt that was in doubt. */
+export async function postOnce(path, fields) {
+  const body = { ...fields, request_id: fields.request_id ?? crypto.randomUUID() };
+  try {
+    return await post(path, body);
+  } catch (first) {
+    if (!first.inDoubt) throw first;
+    return post(path, body).catch(() => Promise.reject(first));
+  }
+}

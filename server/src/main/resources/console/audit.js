@@ -1,0 +1,40 @@
+// Searching the audit log.
+
+import { get, serverNowMs } from "./api.js";
+import { badge, div, field, fill, form, h, hint, listing, mono, submit, utc } from "./dom.js";
+
+const PERIODS_MINUTES = { "15 minutes": 15, hour: 60, day: 1440, week: 10_080, "30 days": 43_200 };
+
+const COLUMNS = {
+  Time: (record) => utc(record.time),
+  Event: (record) => record.event,
+  User: (record) => mono(record.user ?? record.by),
+  Device: (record) => mono(record.device),
+  Outcome: (record) => record.outcome && badge(record.outcome),
+  Detail: (record) => h("details", {},
+    h("summary", {}, record.command ? mono(record.command) : (record.reason ?? "Record")),
+    h("pre", {}, JSON.stringify(record, null, 2)),
+  ),
+};
+
+export function auditPage() {
+  const results = div("", hint("Records come from every region, oldest first."));
+
+  function search({ minutes, ...filter }) {
+    const since = new Date(serverNowMs() - minutes * 60_000).toISOString();
+    const place = div("");
+    fill(results, place);
+    listing(place, COLUMNS, async (after) => {
+      const page = await get("/v1/audit", { ...filter, since, after, limit: 200 });
+      return { rows: page.records, missing: page.unanswered, next: page.next };
+    });
+  }
+
+  const periods = Object.entries(PERIODS_MINUTES).map(([text, value]) => h("option", { value }, `Last ${text}`));
+  return [
+    h("h1", {}, "Audit log"),
+    form("bar", search, field("User", "user"), field("Device", "device"), field("Event", "event"),
+      h("select", { name: "minutes", ariaLabel: "Period" }, periods), submit("Search")),
+    results,
+  ];
+}

@@ -1,0 +1,117 @@
+// The parts that pages are made of. A string always becomes a text node, never markup.
+
+export function h(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  fill(element, ...children);
+  return element;
+}
+
+/** Children that are false or absent are left out. */
+export function fill(element, ...children) {
+  element.replaceChildren(...children.flat().filter((child) => child !== false && child != null));
+}
+
+export const div = (className, ...children) => h("div", { className }, ...children);
+export const mono = (text) => h("code", {}, text);
+export const hint = (...text) => h("p", { className: "hint" }, ...text);
+
+export function button(text, onclick, className = "") {
+  return h("button", { type: "button", onclick, className }, text);
+}
+
+export const submit = (text) => h("button", { className: "primary" }, text);
+
+/** @param tone "good", "warn" or "bad" */
+export function notice(tone, text) {
+  return h("p", { className: `notice ${tone}`, role: tone === "bad" ? "alert" : "status" }, text);
+}
+
+const GOOD = new Set(["current", "live", "leader", "follower", "ok", "permit"]);
+const BAD = new Set(["stale", "unreachable", "unstoppable", "revoked", "locked", "deny"]);
+
+export function badge(word) {
+  const tone = GOOD.has(word) ? "good" : BAD.has(word) ? "bad" : "warn";
+  return h("span", { className: `badge ${tone}` }, word);
+}
+
+export function field(label, name, properties) {
+  const plain = { name, spellcheck: false, autocapitalize: "none", autocomplete: "off" };
+  return h("label", {}, label, h("input", { ...plain, ...properties }));
+}
+
+/** Hands its values to `act`, and takes no second submission until that is done. */
+export function form(className, act, ...children) {
+  const element = h("form", { className }, ...children);
+  element.onsubmit = async (event) => {
+    event.preventDefault();
+    if (element.ariaBusy) return;
+    element.ariaBusy = "true";
+    try {
+      await act(Object.fromEntries(new FormData(element)));
+    } finally {
+      element.ariaBusy = null;
+    }
+  };
+  return element;
+}
+
+/** @param columns for each heading, a function from a row to its cell */
+export function table(columns, rows) {
+  const headings = Object.keys(columns).map((name) => h("th", { scope: "col" }, name));
+  const cells = (row) => Object.values(columns).map((cell) => h("td", {}, cell(row)));
+  const body = rows.map((row) => h("tr", {}, cells(row)));
+  return div("table", h("table", {}, h("thead", {}, h("tr", {}, headings)), h("tbody", {}, body)));
+}
+
+/**
+ * Fills `place` with a table that grows by pages, and says what is missing from it.
+ *
+ * @param read from a cursor to a promise of `{rows, next, missing}`, where the last names regions
+ */
+export async function listing(place, columns, read) {
+  const rows = [];
+  const missing = new Set();
+  let next;
+  async function more() {
+    let failure;
+    try {
+      const before = rows.length;
+      do {
+        const page = await read(next);
+        rows.push(...page.rows);
+        page.missing.forEach((region) => missing.add(region));
+        next = page.next;
+      } while (next && rows.length === before && place.isConnected);
+    } catch (problem) {
+      failure = notice("bad", problem.message);
+    }
+    fill(
+      place,
+      missing.size > 0 && notice("warn", `Rows may be missing from: ${[...missing].join(", ")}.`),
+      rows.length > 0 ? table(columns, rows) : !failure && hint("Nothing was found."),
+      failure,
+      next && form("bar", more, h("button", {}, "Show more")),
+    );
+  }
+  fill(place, hint("Loading…"));
+  await more();
+}
+
+export function utc(time) {
+  return new Date(time).toISOString().slice(0, 19).replace("T", " ") + "Z";
+}
+
+export function duration(ms) {
+  const s = Math.max(0, Math.floor(ms / 1000));
+  if (s < 120) return `${s} s`;
+  const minutes = Math.floor(s / 60);
+  return minutes < 60 ? `${minutes} min` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+}
+
+/** Runs `step` now, and again after each pause while the element is on the page. */
+export async function repeat(element, pauseMs, step) {
+  do {
+    await step();
+    await new Promise((resume) => setTimeout(resume, pauseMs));
+  } while (element.isConnected);
+}

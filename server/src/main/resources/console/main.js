@@ -1,0 +1,116 @@
+// The frame around the pages: who is signed in, which page shows, and this server's state.
+
+import { accountPage } from "./account.js";
+import { get, post, postOnce } from "./api.js";
+import { auditPage } from "./audit.js";
+import { connectPage } from "./connect.js";
+import { badge, button, div, fill, h, notice, repeat, utc } from "./dom.js";
+import { loginsPage } from "./logins.js";
+import { regionsPage } from "./regions.js";
+import { Devices } from "./search.js";
+import { finishSignOn, signInPage } from "./sign-in.js";
+
+const PAGES = [
+  { hash: "#connect", title: "Connect", build: connectPage },
+  { hash: "#logins", title: "Logins", build: loginsPage, right: "read" },
+  { hash: "#regions", title: "Regions", build: regionsPage },
+  { hash: "#audit", title: "Audit", build: auditPage, right: "read" },
+  { hash: "#rights", title: "My rights", build: accountPage },
+];
+
+const WARNINGS = {
+  cut: "This region is cut off. Tokens for its devices still work. Stay signed in, since no engineer can sign in here until it heals.",
+  unsure: "This server cannot confirm that it is up to date. If that lasts, use another server.",
+  stale: "This region is past its ceiling, and gives no tokens. Use a server of another region.",
+  unreachable: "This server does not answer. If that lasts, use another server.",
+};
+
+/** Aborted once the user is no longer signed in, which removes the frame's listeners. */
+let signedIn = new AbortController();
+
+function focusFirstField() {
+const input = document.querySelector("main input");
+input?.focus();
+input?.select();
+}
+
+function showSignIn(firstNotice) {
+  signedIn.abort();
+  document.title = "Sign in · Latchkey";
+  fill(document.body, signInPage(start, firstNotice));
+  focusFirstField();
+}
+
+async function signOut(me, tell) {
+  if (!confirm("Signing out also ends the device logins that you opened from here.")) return;
+  const outcome = await postOnce("/v1/marks", { marks: [{ kind: "logout", sign_in: me.sign_in }] }).then(
+    () => notice("good", "You are signed out."),
+    (problem) => notice("warn", `This browser has forgotten your sign-in, but it may stay valid until ${utc(me.expires_at)}, and its logins may go on. ${problem.message}`),
+  );
+  await post("/console/forget").then(
+    () => showSignIn(outcome),
+    (problem) => tell(notice("bad", `You may still be signed in. ${problem.message}`)),
+  );
+}
+
+function watchServer(place, banner) {
+  let shown;
+  repeat(place, 5000, async () => {
+    const { region, state } = await get("/v1/status").catch(() => ({ state: "unreachable" }));
+    if (state === shown) return;
+    shown = state;
+    fill(place, region, " ", badge(state));
+    fill(banner, WARNINGS[state] && notice("warn", WARNINGS[state]));
+  });
+}
+
+function showConsole(me) {
+  const may = (right) => me.admin || (me.admin_rights ?? []).includes(right);
+  const context = { me, may, devices: new Devices() };
+  const pages = PAGES.filter((page) => !page.right || may(page.right));
+  const links = pages.map((page) => h("a", { href: page.hash }, page.title));
+  const [main, server, banner] = [h("main"), div(""), div("banner")];
+  fill(document.body,
+    h("header", {},
+      div("brand", h("img", { src: "/console/icon.svg", alt: "" }), "Latchkey"),
+      h("nav", {}, links),
+      server,
+      div("user", me.name),
+      button("Sign out", () => signOut(me, (failure) => main.prepend(failure))),
+    ),
+    banner,
+    main,
+  );
+  watchServer(server, banner);
+
+  function route() {
+    const page = pages.find((it) => it.hash === location.hash) ?? pages[0];
+    links.forEach((link) => (link.ariaCurrent = link.hash === page.hash ? "page" : null));
+    document.title = `${page.title} · Latchkey`;
+    fill(main, page.build(context));
+    focusFirstField();
+  }
+
+  function onKey(event) {
+    if (event.key !== "/" || event.target.matches("input")) return;
+    event.preventDefault();
+    focusFirstField();
+  }
+
+  signedIn = new AbortController();
+  const { signal } = signedIn;
+  addEventListener("hashchange", route, { signal });
+  addEventListener("keydown", onKey, { signal });
+  addEventListener("unauthorized", (event) => turnAway(event.detail), { signal });
+  route();
+}
+
+function turnAway(problem) {
+  showSignIn(problem.code !== "credential_required" && notice("bad", problem.message));
+}
+
+function start() {
+  return get("/v1/whoami").then(showConsole, turnAway);
+}
+
+finishSignOn().then(start, turnAway);

@@ -1,0 +1,193 @@
+// Uses the console in Chromium: node console.mjs INSTALL_DIR LAB_JSON PICTURE_DIR
+// A line of output that begins with "? " asks ConsoleIT to act on the lab, and to answer in a line.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { createRequire } from "node:module";
+import { createInterface } from "node:readline";
+
+const [installDir, labFile, pictureDir] = process.argv.slice(2);
+const { chromium } = createRequire(`${installDir}/`)("playwright-core");
+const lab = JSON.parse(readFileSync(labFile));
+const server = new URL(lab.regions.find((it) => it.name === "west").servers[0].api);
+const [engineer, responder] = lab.engineers;
+const ORIGIN = "https://console.test";
+const ROUTER = "west-nxos-0";
+const MARKUP = "<b>bold</b>";
+
+const input = createInterface({ input: process.stdin });
+const answers = input[Symbol.asyncIterator]();
+async function ask(...words) {
+  console.log(`? ${words.join("\t")}`);
+  return (await answers.next()).value;
+}
+
+const browser = await chromium.launch({
+  executablePath: "/usr/bin/chromium",
+  args: ["--no-proxy-server", `--host-resolver-rules=MAP *.test ${server.host}, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1`],
+});
+const scriptErrors = [];
+
+async function visit() {
+  const context = await browser.newContext({ ignoreHTTPSErrors: true, permissions: ["clipboard-read", "clipboard-write"] });
+  context.setDefaultTimeout(60_000);
+  const page = await context.newPage();
+  page.on("pageerror", (error) => scriptErrors.push(error.stack));
+  page.on("console", (it) => /Content.Security.Policy/.test(it.text()) && scriptErrors.push(it.text()));
+  page.on("dialog", (dialog) => dialog.accept());
+  await page.goto(ORIGIN);
+  return page;
+}
+
+const sees = (page, text) => page.getByText(text).first().waitFor();
+const press = (page, name) => page.getByRole("button", { name }).first().click();
+const picture = (page, name) => page.screenshot({ path: `${pictureDir}/${name}.png`, caret: "initial" });
+
+async function open(page, name) {
+  await page.getByRole("link", { name }).click();
+  await page.locator("nav [aria-current]", { hasText: name }).waitFor();
+}
+
+async function signIn(page, { name, password }) {
+  await page.getByLabel("User").fill(name);
+  await page.getByLabel("Password").fill(password);
+  await page.getByLabel("Code").fill(await ask("code", name));
+  await page.keyboard.press("Enter");
+}
+
+async function mint(page, device) {
+  await sees(page, `of ${lab.devices.length.toLocaleString("en")} devices`);
+  await page.getByRole("combobox").fill(device);
+  await page.keyboard.press("Enter");
+  const read = (name) => page.getByRole("group", { name }).locator("code").textContent();
+  return { user: await read("name"), token: await read("token") };
+}
+
+async function anEngineerLogsIn(page) {
+  await signIn(page, { name: engineer.name, password: "not the password" });
+  await page.getByRole("alert").waitFor();
+  await picture(page, "sign-in");
+  await signIn(page, engineer);
+  await page.getByRole("combobox").fill("NXOS-0 west");
+  await page.getByRole("option", { name: ROUTER, selected: true }).waitFor();
+  const { user, token } = await mint(page, ROUTER);
+  assert.equal(await ask("log in", user, ROUTER, token), "yes");
+  assert.match(await ask("log in", user, ROUTER, token), /^no/);
+  assert.equal(await ask("run", user, ROUTER, `show ${MARKUP}`), "yes");
+  await page.keyboard.press("Tab");
+  await page.keyboard.press("Tab");
+  await page.keyboard.press("Enter");
+  await sees(page, "Copied token");
+  assert.equal(await page.evaluate(() => navigator.clipboard.readText()), token);
+  assert.equal(await page.getByRole("link", { name: "SSH" }).getAttribute("href"), `ssh://${encodeURIComponent(user)}@${ROUTER}`);
+  await page.keyboard.type("/west");
+  assert.equal(await page.getByRole("combobox").inputValue(), "west");
+  await picture(page, "connect");
+  await page.setViewportSize({ width: 375, height: 720 });
+  await picture(page, "phone");
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 375);
+  assert.deepEqual(await page.locator("nav a").allTextContents(), ["Connect", "Regions", "My rights"]);
+  return user;
+}
+
+async function onlyTheConsoleCanUseTheCookie(page) {
+  const [cookie] = await page.context().cookies(ORIGIN);
+  assert.deepEqual([cookie.httpOnly, cookie.secure, cookie.sameSite], [true, true, "Strict"]);
+  assert.equal(await page.evaluate(async () => (await fetch("/v1/whoami")).status), 401);
+
+  const other = await page.context().newPage();
+  for (const origin of ["https://other.test", `${ORIGIN}:8444`]) {
+    await other.goto(`${origin}/healthz`);
+    await other.setContent(`<form method="post" action="${ORIGIN}/v1/tokens"><button>Go</button></form>`);
+    await press(other, "Go");
+    await sees(other, "cross_site");
+  }
+  await other.goto(ORIGIN);
+  await assert.rejects(other.evaluate((text) => (document.body.innerHTML = text), MARKUP), /TrustedHTML/);
+  await other.close();
+}
+
+async function aResponderRevokes(page, user) {
+  const reply = page.waitForResponse(`${ORIGIN}/v1/sign-ins`);
+  await signIn(page, responder);
+  assert.deepEqual(Object.keys(await (await reply).json()), ["id", "expires_at"]);
+  await open(page, "Logins");
+  await press(page.getByRole("row").filter({ hasText: user }), "Revoke or lock");
+  await page.getByLabel("Reason").fill("A lost laptop");
+  await picture(page, "revoke");
+  await press(page, "Confirm");
+  await sees(page, "saved at index");
+  await page.getByRole("cell", { name: "revoked" }).waitFor();
+  await picture(page, "logins");
+  await ask("await revoked", user, ROUTER);
+
+  await ask("await record", MARKUP);
+  await open(page, "Audit");
+  await page.getByLabel("User").fill(engineer.name);
+  await press(page, "Search");
+  await sees(page, MARKUP);
+  await picture(page, "audit");
+}
+
+async function signOnAndOut(page) {
+  // The provider's login page is a query.
+  await page.route(/^https:\/\/127.0.0.1:\d+\/auth\?/, async (route) => {
+    const response = await route.fetch({ maxRedirects: 0 });
+    const location = `${response.headers().location}?subject=sam&acr=mfa`;
+    await route.fulfill({ status: 303, headers: { location } });
+  });
+  await press(page, "Use single sign-on");
+  await open(page, "My rights");
+  await page.getByRole("cell", { name: "read-only" }).waitFor();
+  await picture(page, "rights");
+  await open(page, "Connect");
+  const { user, token } = await mint(page, ROUTER);
+  await page.clock.setFixedTime(Date.now() + 3_600_000);
+  await sees(page, "The token has expired");
+  await press(page, "Sign out");
+  await sees(page, "You are signed out");
+  assert.deepEqual(await page.context().cookies(ORIGIN), []);
+  await ask("await record", '"logout"');
+}
+
+async function bothWorkInsideACut(page, desk) {
+  await ask("cut", "west");
+  await sees(page, "This region is cut off");
+  await page.reload();
+  const { user, token } = await mint(page, "west-ios-0");
+  assert.equal(await ask("log in", user, "west-ios-0", token), "yes");
+
+  await open(desk, "Regions");
+  await desk.getByRole("heading", { name: "west cut" }).waitFor();
+  await picture(desk, "regions");
+  await open(desk, "Logins");
+  await sees(desk, "Rows may be missing from");
+  await press(desk.getByRole("row").filter({ hasText: "west-ios-0" }), "Revoke or lock");
+  await desk.getByLabel("Action").selectOption(`Lock the user ${engineer.name}`);
+  await desk.getByLabel("Reason").fill("A lost laptop");
+  await press(desk, "Confirm");
+  await sees(desk, "Refused: nothing has changed");
+  await press(desk, "Lock in this region only");
+  await sees(desk, "Locked in west only");
+  await page.getByRole("combobox").press("Enter");
+  await page.getByRole("alert").filter({ hasText: "locked" }).waitFor();
+}
+
+try {
+  const [page, desk] = [await visit(), await visit()];
+  await desk.emulateMedia({ colorScheme: "dark" });
+  const user = await anEngineerLogsIn(page);
+  await onlyTheConsoleCanUseTheCookie(page);
+  await aResponderRevokes(desk, user);
+  await signOnAndOut(await visit());
+  await bothWorkInsideACut(page, desk);
+  assert.deepEqual(scriptErrors, []);
+} catch (failure) {
+  for (const page of browser.contexts().flatMap((context) => context.pages())) {
+    console.log(page.url(), await page.locator("body").innerText(), scriptErrors);
+  }
+  throw failure;
+} finally {
+  await browser.close();
+  input.close();
+  process.stdin.destroy();
+}
