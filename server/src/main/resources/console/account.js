@@ -15,18 +15,26 @@ function terms(grant) {
 export function accountPage({ me }) {
   const place = div("");
   get("/v1/whoami").then(
-    (now) => fill(place,
-      table({
-        Groups: (it) => it.groups.join(", ") || "none",
-        "Admin rights": (it) => (it.admin ? "all" : it.admin_rights?.join(", ") || "none"),
-        "Signed in until": (it) => utc(it.expires_at),
-        "Sign-in": (it) => mono(it.sign_in),
-      }, [now]),
-      h("h2", {}, "Grants"),
-      now.grants.length > 0
-        ? table({ Grant: (it) => it.name, Role: (it) => it.role, "Applies to": terms }, now.grants)
-        : hint("No grant gives you a role on a device."),
-    ),
+    (now) =>
+      fill(
+        place,
+        table(
+          {
+            Groups: (it) => it.groups.join(", ") || "none",
+            "Admin rights": (it) => (it.admin ? "all" : it.admin_rights?.join(", ") || "none"),
+            "Signed in until": (it) => utc(it.expires_at),
+            "Sign-in": (it) => mono(it.sign_in),
+          },
+          [now],
+        ),
+        h("h2", {}, "Grants"),
+        now.grants.length > 0
+          ? table(
+              { Grant: (it) => it.name, Role: (it) => it.role, "Applies to": terms },
+              now.grants,
+            )
+          : hint("No grant gives you a role on a device."),
+      ),
     (problem) => fill(place, notice("bad", problem.message)),
   );
   return [h("h1", {}, me.name), place];

@@ -11,10 +11,13 @@ const COLUMNS = {
   User: (record) => mono(record.user ?? record.by),
   Device: (record) => mono(record.device),
   Outcome: (record) => record.outcome && badge(record.outcome),
-  Detail: (record) => h("details", {},
-    h("summary", {}, record.command ? mono(record.command) : (record.reason ?? "Record")),
-    h("pre", {}, JSON.stringify(record, null, 2)),
-  ),
+  Detail: (record) =>
+    h(
+      "details",
+      {},
+      h("summary", {}, record.command ? mono(record.command) : (record.reason ?? "Record")),
+      h("pre", {}, JSON.stringify(record, null, 2)),
+    ),
 };
 
 export function auditPage() {
@@ -30,11 +33,20 @@ export function auditPage() {
     });
   }
 
-  const periods = Object.entries(PERIODS_MINUTES).map(([text, value]) => h("option", { value }, `Last ${text}`));
+  const periods = Object.entries(PERIODS_MINUTES).map(([text, value]) =>
+    h("option", { value }, `Last ${text}`),
+  );
   return [
     h("h1", {}, "Audit log"),
-    form("bar", search, field("User", "user"), field("Device", "device"), field("Event", "event"),
-      h("select", { name: "minutes", ariaLabel: "Period" }, periods), submit("Search")),
+    form(
+      "bar",
+      search,
+      field("User", "user"),
+      field("Device", "device"),
+      field("Event", "event"),
+      h("select", { name: "minutes", ariaLabel: "Period" }, periods),
+      submit("Search"),
+    ),
     results,
   ];
 }

@@ -22,10 +22,16 @@ function tokenCard(device, minted, again) {
   const bar = h("progress", { max: Math.max(1, lifeMs), ariaLabel: "Time left" });
   const left = hint();
   const href = `ssh://${encodeURIComponent(minted.user)}@${encodeURIComponent(device)}`;
-  const card = div("card",
+  const card = div(
+    "card",
     h("h2", {}, device),
     minted.stand_in && notice("warn", `${minted.stand_in} stands in for the device's region.`),
-    div("stack", copyable("name", minted.user), copyable("token", minted.token), h("a", { href }, "Open in your SSH client")),
+    div(
+      "stack",
+      copyable("name", minted.user),
+      copyable("token", minted.token),
+      h("a", { href }, "Open in your SSH client"),
+    ),
     bar,
     left,
   );
@@ -46,25 +52,44 @@ async function mint(place, device, standIn = false) {
   fill(place, answer);
   try {
     const minted = await post("/v1/tokens", standIn ? { device, stand_in: true } : { device });
-    fill(answer, tokenCard(device, minted, () => mint(place, device)));
+    fill(
+      answer,
+      tokenCard(device, minted, () => mint(place, device)),
+    );
   } catch (problem) {
-    const offer = problem.device_region && !standIn && [
-      hint(`Try the console of a server in ${problem.device_region} first. If none answers:`),
-      button("Ask this region to stand in", () => mint(place, device, true)),
-    ];
+    const offer = problem.device_region &&
+      !standIn && [
+        hint(`Try the console of a server in ${problem.device_region} first. If none answers:`),
+        button("Ask this region to stand in", () => mint(place, device, true)),
+      ];
     fill(answer, div("card", h("h2", {}, device), notice("bad", problem.message), offer));
   }
 }
 
 export function connectPage({ devices }) {
   const input = h("input", {
-    role: "combobox", ariaLabel: "Find a device", ariaExpanded: "true", placeholder: "Find a device by any parts of its name",
-    spellcheck: false, autocapitalize: "none", autocomplete: "off",
+    role: "combobox",
+    ariaLabel: "Find a device",
+    ariaExpanded: "true",
+    placeholder: "Find a device by any parts of its name",
+    spellcheck: false,
+    autocapitalize: "none",
+    autocomplete: "off",
   });
   input.setAttribute("aria-controls", "matches");
   const count = hint("Loading your devices…");
-  const list = h("ul", { id: "matches", className: "matches", role: "listbox", ariaLabel: "Devices" });
-  const token = div("token", hint("Choose with ↑ and ↓, and press Enter for a token. Tab then leads to the copy buttons, and / back to the search."));
+  const list = h("ul", {
+    id: "matches",
+    className: "matches",
+    role: "listbox",
+    ariaLabel: "Devices",
+  });
+  const token = div(
+    "token",
+    hint(
+      "Choose with ↑ and ↓, and press Enter for a token. Tab then leads to the copy buttons, and / back to the search.",
+    ),
+  );
   let loaded = false;
   let shown = [];
   let chosen = 0;
@@ -81,7 +106,9 @@ export function connectPage({ devices }) {
       mint(token, device.name);
       token.scrollIntoView({ block: "nearest" });
     };
-    return h("li", { id: `match-${index}`, role: "option", onclick },
+    return h(
+      "li",
+      { id: `match-${index}`, role: "option", onclick },
       h("span", {}, mono(device.name), " ", device.status?.locked && badge("locked")),
       h("span", {}, device.roles.join(", ")),
     );
@@ -92,8 +119,11 @@ export function connectPage({ devices }) {
     const { best, total } = devices.find(input.value, MOST_SHOWN);
     shown = best;
     fill(list, shown.map(option));
-    fill(count, `${total.toLocaleString("en")} of ${devices.count.toLocaleString("en")} devices`,
-      total === 0 && ". Enter asks for the name as you typed it.");
+    fill(
+      count,
+      `${total.toLocaleString("en")} of ${devices.count.toLocaleString("en")} devices`,
+      total === 0 && ". Enter asks for the name as you typed it.",
+    );
     choose(0);
   }
 

@@ -1,7 +1,21 @@
 // Who is on which device.
 
 import { get } from "./api.js";
-import { badge, button, div, field, fill, form, h, hint, listing, mono, notice, submit, utc } from "./dom.js";
+import {
+  badge,
+  button,
+  div,
+  field,
+  fill,
+  form,
+  h,
+  hint,
+  listing,
+  mono,
+  notice,
+  submit,
+  utc,
+} from "./dom.js";
 import { askForMark } from "./marks.js";
 
 const COLUMNS = {
@@ -29,7 +43,8 @@ function choicesFor({ token, line: { user, device } }) {
 export function loginsPage({ may }) {
   const results = div("");
   const columns = { ...COLUMNS };
-  const markButton = (row) => button("Revoke or lock", () => askForMark(choicesFor(row), showAchieved));
+  const markButton = (row) =>
+    button("Revoke or lock", () => askForMark(choicesFor(row), showAchieved));
   if (may("revoke")) columns.Action = markButton;
   let filter = {};
 
@@ -50,7 +65,9 @@ export function loginsPage({ may }) {
   function showAchieved(choice, { principal, device }, index) {
     show({ ...(principal || device ? { principal, device } : filter), index }, [
       notice("good", `${choice}: saved at index ${index}.`),
-      hint("Commands of a revoked or barred login are denied. An unstoppable shell still works, so clear it on the device. A region that is missing may not have the mark yet."),
+      hint(
+        "Commands of a revoked or barred login are denied. An unstoppable shell still works, so clear it on the device. A region that is missing may not have the mark yet.",
+      ),
     ]);
   }
 
@@ -62,5 +79,9 @@ export function loginsPage({ may }) {
   }
 
   show(filter);
-  return [h("h1", {}, "Logins"), form("bar", search, field("User", "principal"), field("Device", "device"), submit("Search")), results];
+  return [
+    h("h1", {}, "Logins"),
+    form("bar", search, field("User", "principal"), field("Device", "device"), submit("Search")),
+    results,
+  ];
 }

@@ -29,9 +29,9 @@ const WARNINGS = {
 let signedIn = new AbortController();
 
 function focusFirstField() {
-const input = document.querySelector("main input");
-input?.focus();
-input?.select();
+  const input = document.querySelector("main input");
+  input?.focus();
+  input?.select();
 }
 
 function showSignIn(firstNotice) {
@@ -43,9 +43,15 @@ function showSignIn(firstNotice) {
 
 async function signOut(me, tell) {
   if (!confirm("Signing out also ends the device logins that you opened from here.")) return;
-  const outcome = await postOnce("/v1/marks", { marks: [{ kind: "logout", sign_in: me.sign_in }] }).then(
+  const outcome = await postOnce("/v1/marks", {
+    marks: [{ kind: "logout", sign_in: me.sign_in }],
+  }).then(
     () => notice("good", "You are signed out."),
-    (problem) => notice("warn", `This browser has forgotten your sign-in, but it may stay valid until ${utc(me.expires_at)}, and its logins may go on. ${problem.message}`),
+    (problem) =>
+      notice(
+        "warn",
+        `This browser has forgotten your sign-in, but it may stay valid until ${utc(me.expires_at)}, and its logins may go on. ${problem.message}`,
+      ),
   );
   await post("/console/forget").then(
     () => showSignIn(outcome),
@@ -70,8 +76,11 @@ function showConsole(me) {
   const pages = PAGES.filter((page) => !page.right || may(page.right));
   const links = pages.map((page) => h("a", { href: page.hash }, page.title));
   const [main, server, banner] = [h("main"), div(""), div("banner")];
-  fill(document.body,
-    h("header", {},
+  fill(
+    document.body,
+    h(
+      "header",
+      {},
       div("brand", h("img", { src: "/console/icon.svg", alt: "" }), "Latchkey"),
       h("nav", {}, links),
       server,

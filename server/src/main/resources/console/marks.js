@@ -19,7 +19,12 @@ export function askForMark(choices, onSaved) {
     try {
       const reply = await postOnce(path, request);
       if (reply.outcome === "local") {
-        finish(notice("warn", `Locked in ${reply.region} only, until the lock can be saved for all regions.`));
+        finish(
+          notice(
+            "warn",
+            `Locked in ${reply.region} only, until the lock can be saved for all regions.`,
+          ),
+        );
       } else {
         close();
         onSaved(choice, request.marks[0], reply.index);
@@ -34,7 +39,8 @@ export function askForMark(choices, onSaved) {
       }
       const lockHere = () => write("/v1/local-marks", choice, requestFor(request.marks[0]));
       const canLockHere = problem.code === "no_majority" && request.marks[0].kind === "lock";
-      fill(outcome,
+      fill(
+        outcome,
         notice("bad", `Refused: nothing has changed. ${problem.message}`),
         canLockHere && form("bar", lockHere, submit("Lock in this region only")),
       );
@@ -42,12 +48,23 @@ export function askForMark(choices, onSaved) {
   }
 
   const requestFor = (mark) => ({ request_id: crypto.randomUUID(), marks: [mark] });
-  const confirm = ({ choice, reason }) => write("/v1/marks", choice, requestFor({ ...choices[choice], reason }));
-  const dialog = h("dialog", { ariaLabel: "Revoke or lock", onclose: () => dialog.remove() },
+  const confirm = ({ choice, reason }) =>
+    write("/v1/marks", choice, requestFor({ ...choices[choice], reason }));
+  const dialog = h(
+    "dialog",
+    { ariaLabel: "Revoke or lock", onclose: () => dialog.remove() },
     h("h2", {}, "Revoke or lock"),
-    hint("A revocation ends what exists now, for good. A lock also refuses new logins, until it is lifted with latchkey unlock."),
-    form("stack", confirm,
-      h("select", { name: "choice", ariaLabel: "Action" }, Object.keys(choices).map((text) => h("option", { value: text }, text))),
+    hint(
+      "A revocation ends what exists now, for good. A lock also refuses new logins, until it is lifted with latchkey unlock.",
+    ),
+    form(
+      "stack",
+      confirm,
+      h(
+        "select",
+        { name: "choice", ariaLabel: "Action" },
+        Object.keys(choices).map((text) => h("option", { value: text }, text)),
+      ),
       field("Reason, for the audit log", "reason", { required: true, maxLength: 1000 }),
       div("bar", submit("Confirm"), button("Cancel", close)),
     ),

@@ -4,7 +4,12 @@ import { get } from "./api.js";
 import { badge, div, duration, fill, h, hint, mono, notice, repeat, table, utc } from "./dom.js";
 
 const PROCESSES = {
-  Process: (it) => [mono(it.id), ...[it.waiting_for, it.trouble, ...(it.warnings ?? [])].filter(Boolean).map((text) => hint(text))],
+  Process: (it) => [
+    mono(it.id),
+    ...[it.waiting_for, it.trouble, ...(it.warnings ?? [])]
+      .filter(Boolean)
+      .map((text) => hint(text)),
+  ],
   State: (it) => badge(it.state),
 };
 
@@ -13,9 +18,12 @@ function figure(label, value, format = String) {
 }
 
 function regionCard(region) {
-  return h("section", { className: "card", ariaLabel: region.name },
+  return h(
+    "section",
+    { className: "card", ariaLabel: region.name },
     h("h2", {}, region.name, " ", badge(region.state)),
-    div("figures",
+    div(
+      "figures",
       figure("to the ceiling", region.ceiling_left_ms, duration),
       figure("since confirmed", region.confirmation_age_ms, duration),
       figure("mark index", region.mark_index),
@@ -32,10 +40,16 @@ export function regionsPage() {
   repeat(place, 5000, async () => {
     try {
       const cluster = await get("/v1/cluster");
-      fill(place,
-        hint(`As ${cluster.seen_from} saw them at ${utc(Date.now())}. A region that is cut off serves until its ceiling.`),
-        cluster.can_save === false && notice("warn", "No revocation can be saved through this server now."),
-        (cluster.audit_shortages ?? []).map((it) => notice("bad", `The room for audit records is ${it.room} at ${it.where}.`)),
+      fill(
+        place,
+        hint(
+          `As ${cluster.seen_from} saw them at ${utc(Date.now())}. A region that is cut off serves until its ceiling.`,
+        ),
+        cluster.can_save === false &&
+          notice("warn", "No revocation can be saved through this server now."),
+        (cluster.audit_shortages ?? []).map((it) =>
+          notice("bad", `The room for audit records is ${it.room} at ${it.where}.`),
+        ),
         div("regions", cluster.regions.map(regionCard)),
       );
     } catch (problem) {

@@ -28,15 +28,31 @@ export function signInPage(onSignedIn, firstNotice) {
   const tell = (problem) => fill(outcome, notice("bad", problem.message));
   const signOn = div("stack");
   get("/console/options").then(({ sso }) => {
-    if (sso) fill(signOn, button("Use single sign-on", () => beginSignOn().catch(tell)));
+    if (sso)
+      fill(
+        signOn,
+        button("Use single sign-on", () => beginSignOn().catch(tell)),
+      );
   }, tell);
-  return h("main", { className: "sign-in card" },
+  return h(
+    "main",
+    { className: "sign-in card" },
     h("h1", { className: "brand" }, h("img", { src: "/console/icon.svg", alt: "" }), "Latchkey"),
     outcome,
-    form("stack", (values) => postOnce("/v1/sign-ins", values).then(onSignedIn, tell),
+    form(
+      "stack",
+      (values) => postOnce("/v1/sign-ins", values).then(onSignedIn, tell),
       field("User", "user", { required: true, autocomplete: "username" }),
-      field("Password", "password", { required: true, type: "password", autocomplete: "current-password" }),
-      field("Code from your authenticator", "code", { required: true, inputMode: "numeric", autocomplete: "one-time-code" }),
+      field("Password", "password", {
+        required: true,
+        type: "password",
+        autocomplete: "current-password",
+      }),
+      field("Code from your authenticator", "code", {
+        required: true,
+        inputMode: "numeric",
+        autocomplete: "one-time-code",
+      }),
       submit("Sign in"),
       signOn,
     ),

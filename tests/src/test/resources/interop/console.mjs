@@ -23,16 +23,25 @@ async function ask(...words) {
 
 const browser = await chromium.launch({
   executablePath: "/usr/bin/chromium",
-  args: ["--no-proxy-server", `--host-resolver-rules=MAP *.test ${server.host}, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1`],
+  args: [
+    "--no-proxy-server",
+    `--host-resolver-rules=MAP *.test ${server.host}, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1`,
+  ],
 });
 const scriptErrors = [];
 
 async function visit() {
-  const context = await browser.newContext({ ignoreHTTPSErrors: true, permissions: ["clipboard-read", "clipboard-write"] });
+  const context = await browser.newContext({
+    ignoreHTTPSErrors: true,
+    permissions: ["clipboard-read", "clipboard-write"],
+  });
   context.setDefaultTimeout(60_000);
   const page = await context.newPage();
   page.on("pageerror", (error) => scriptErrors.push(error.stack));
-  page.on("console", (it) => /Content.Security.Policy/.test(it.text()) && scriptErrors.push(it.text()));
+  page.on(
+    "console",
+    (it) => /Content.Security.Policy/.test(it.text()) && scriptErrors.push(it.text()),
+  );
   page.on("dialog", (dialog) => dialog.accept());
   await page.goto(ORIGIN);
   return page;
@@ -40,7 +49,8 @@ async function visit() {
 
 const sees = (page, text) => page.getByText(text).first().waitFor();
 const press = (page, name) => page.getByRole("button", { name }).first().click();
-const picture = (page, name) => page.screenshot({ path: `${pictureDir}/${name}.png`, caret: "initial" });
+const picture = (page, name) =>
+  page.screenshot({ path: `${pictureDir}/${name}.png`, caret: "initial" });
 
 async function open(page, name) {
   await page.getByRole("link", { name }).click();
@@ -71,21 +81,28 @@ async function anEngineerLogsIn(page) {
   await page.getByRole("option", { name: ROUTER, selected: true }).waitFor();
   const { user, token } = await mint(page, ROUTER);
   assert.equal(await ask("log in", user, ROUTER, token), "yes");
-  assert.match(await ask("log in", user, ROUTER, token), /^no/);
-  assert.equal(await ask("run", user, ROUTER, `show ${MARKUP}`), "yes");
+  assert.match(await ask("log in again", user, ROUTER, token), /^no/);
+  assert.equal(await ask("run", user, ROUTER, "show version"), "yes");
   await page.keyboard.press("Tab");
   await page.keyboard.press("Tab");
   await page.keyboard.press("Enter");
   await sees(page, "Copied token");
   assert.equal(await page.evaluate(() => navigator.clipboard.readText()), token);
-  assert.equal(await page.getByRole("link", { name: "SSH" }).getAttribute("href"), `ssh://${encodeURIComponent(user)}@${ROUTER}`);
+  assert.equal(
+    await page.getByRole("link", { name: "SSH" }).getAttribute("href"),
+    `ssh://${encodeURIComponent(user)}@${ROUTER}`,
+  );
   await page.keyboard.type("/west");
   assert.equal(await page.getByRole("combobox").inputValue(), "west");
   await picture(page, "connect");
   await page.setViewportSize({ width: 375, height: 720 });
   await picture(page, "phone");
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 375);
-  assert.deepEqual(await page.locator("nav a").allTextContents(), ["Connect", "Regions", "My rights"]);
+  assert.deepEqual(await page.locator("nav a").allTextContents(), [
+    "Connect",
+    "Regions",
+    "My rights",
+  ]);
   return user;
 }
 
@@ -97,12 +114,17 @@ async function onlyTheConsoleCanUseTheCookie(page) {
   const other = await page.context().newPage();
   for (const origin of ["https://other.test", `${ORIGIN}:8444`]) {
     await other.goto(`${origin}/healthz`);
-    await other.setContent(`<form method="post" action="${ORIGIN}/v1/tokens"><button>Go</button></form>`);
+    await other.setContent(
+      `<form method="post" action="${ORIGIN}/v1/tokens"><button>Go</button></form>`,
+    );
     await press(other, "Go");
     await sees(other, "cross_site");
   }
   await other.goto(ORIGIN);
-  await assert.rejects(other.evaluate((text) => (document.body.innerHTML = text), MARKUP), /TrustedHTML/);
+  await assert.rejects(
+    other.evaluate((text) => (document.body.innerHTML = text), MARKUP),
+    /TrustedHTML/,
+  );
   await other.close();
 }
 
@@ -120,6 +142,7 @@ async function aResponderRevokes(page, user) {
   await picture(page, "logins");
   await ask("await revoked", user, ROUTER);
 
+  assert.equal(await ask("run", user, ROUTER, `show ${MARKUP}`), "no (revoked)");
   await ask("await record", MARKUP);
   await open(page, "Audit");
   await page.getByLabel("User").fill(engineer.name);
@@ -140,7 +163,7 @@ async function signOnAndOut(page) {
   await page.getByRole("cell", { name: "read-only" }).waitFor();
   await picture(page, "rights");
   await open(page, "Connect");
-  const { user, token } = await mint(page, ROUTER);
+  await mint(page, ROUTER);
   await page.clock.setFixedTime(Date.now() + 3_600_000);
   await sees(page, "The token has expired");
   await press(page, "Sign out");

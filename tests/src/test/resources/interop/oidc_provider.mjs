@@ -15,7 +15,7 @@ const provider = new Provider(issuer, {
       client_id: "latchkey",
       client_secret: secret,
       application_type: "native",
-      redirect_uris: ["http://127.0.0.1/callback"],
+      redirect_uris: ["http://127.0.0.1/callback", "https://console.test/"],
     },
   ],
   acrValues: ["password", "mfa"],

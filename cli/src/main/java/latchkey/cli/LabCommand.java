@@ -48,6 +48,9 @@ final class LabCommand {
           "%-18s %s  tacacs %s  radius %s%n"
               .formatted(server.id(), server.api(), server.tacacs(), server.radius()));
     }
+    text.append("The console is at %s/%n".formatted(lab.servers().getFirst().api()));
+    text.append(
+        "Sign in with an engineer's name and password, and the code from: oathtool --totp -b TOTP_SECRET\n");
     text.append(
         "%d devices, %d engineers and %d jobs; their secrets are in %s"
             .formatted(

@@ -86,6 +86,14 @@ class ConsoleIT {
         lab.cut(words[1]);
         yield "";
       }
+      case "await revoked" -> {
+        LabFile.Device device = fleet.device(words[2]);
+        Patience.await(
+            TestFleet.PATIENCE,
+            () -> fleet.run(words[1], device, "tty1", "show version").equals("no (revoked)"),
+            () -> "the login is not revoked");
+        yield "";
+      }
       case "await record" -> {
         Patience.await(TestFleet.PATIENCE, () -> auditLog().contains(words[1]), this::auditLog);
         yield "";

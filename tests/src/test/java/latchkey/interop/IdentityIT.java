@@ -212,21 +212,7 @@ class IdentityIT {
                 .formatted(JOB, stored.id(), stored.hash())));
     Files.writeString(dir.resolve("ldap.password"), Slapd.PASSWORD + "\n");
     syncFrom(slapd.urls().getFirst(), certificates.ca());
-
-    String oidc =
-        "server_options:\n  oidc: {issuer: '%s', client_id: latchkey, client_secret_file: %s, ca: %s, require_acr: [mfa]}\n"
-            .formatted(
-                provider.issuer(),
-                Files.writeString(dir.resolve("client.secret"), OpenIdProvider.SECRET),
-                certificates.ca());
-    List<String> servers = lab.file().servers().stream().map(LabFile.Server::id).toList();
-    for (String server : servers) {
-      Path config = labDir().resolve(server).resolve("config.yaml");
-      Files.writeString(config, Files.readString(config).replace("server_options:\n", oidc));
-    }
-    lab.kill(servers, false);
-    lab.start(servers);
-    lab.awaitServing(servers, TestFleet.PATIENCE);
+    provider.introduceTo(lab, labDir());
   }
 
   private String logInWithTheCommand() throws Exception {

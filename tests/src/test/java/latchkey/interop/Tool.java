@@ -36,6 +36,14 @@ enum Tool {
       "node",
       "-e",
       "require.resolve('oidc-provider', {paths: ['target/oidc']})"),
+  CHROMIUM(
+      "chromium, with npm's playwright-core in target/browser,",
+      "test",
+      "-x",
+      "/usr/bin/chromium",
+      "-a",
+      "-d",
+      "target/browser/node_modules/playwright-core"),
   TSHARK("tshark", "tshark", "--interface=lo", "--list-data-link-types");
 
   private final String debianPackage;
