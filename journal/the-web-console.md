@@ -1,0 +1,22 @@
+# The web console
+
+Most of a carrier's engineers use Windows or macOS, and the command needs Linux. The options below were weighed by reading. Only the chosen ones were built.
+
+| Question | Chosen | Left, and why |
+|---|---|---|
+| Where the credential lives | An HttpOnly cookie with the ordinary credential, so no server keeps a session | Web storage can be read by a script. A session table would have to survive a cut |
+| Other sites | `Sec-Fetch-Site`, then `Origin`; and the cookie counts only beside a custom header | SameSite alone lets in another port or a sibling host. A CSRF token adds state and nothing else |
+| Finding a device | Read `/v1/access` once, and scan the names in the page | A search endpoint costs a round trip and an audit record for each key. The price of the choice is a list that ages, and one `read_estate` record a page: 6,000 devices took three |
+| Text from devices | Only text nodes, and Trusted Types with no policy, so that a slip throws | Escaping by hand fails at the first forgotten call |
+| The countdown | By the server's `Date` header | A laptop's clock can be wrong by more than a token's 60 s. The header has whole seconds, so the count can be a second too long |
+| Stand-ins | A button | The page cannot ask the device's own region first, as the command does. An automatic stand-in would give a useless token when that region is only cut off |
+
+Each API request now pays three more header look-ups. That was not measured.
+
+## The first run
+
+`ConsoleIT` ran once, on 4 CPUs with 6,000 devices. Signing in, the search, a token that worked once, copying, the phone's width, the cookie, both other origins, Trusted Types and a revocation passed.
+
+It then waited in vain for a command with markup in the audit log. The wrong guess was that a permitted command leaves a record. The lab's terminal sends no accounting, and only its denied command was recorded. The test now sends the markup after the revocation.
+
+Not yet run: that mend, the audit page, single sign-on, signing out, the regions page, the cut, and a search of 45,000 devices.
