@@ -2,21 +2,26 @@ openapi: 3.1.0
 info:
   title: Latchkey
   version: "1"
-  description: Sign in, mint tokens, write marks and change the estate. Any server of any region answers. A request that has waited at its sender gives its age in the header Latchkey-Age-Ms.
+  description: Sign in, mint tokens, write marks and change the estate. Any server of any region answers. A request that has waited at its sender gives its age in the header Latchkey-Age-Ms. A request from a web page of another origin gets 403 cross_site.
 security:
   - signIn: []
+  - {consoleCookie: [], consoleHeader: []}
 paths:
   /v1/sign-ins:
     post:
       operationId: signIn
       summary: Trade a password and a code, or a job's key, for a sign-in.
       security: []
+      parameters:
+        - {name: Latchkey-Console, in: header, description: "With any value, the credential comes only in a cookie.", schema: {type: string}}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/SignInRequest"}}}
       responses:
         "200":
           description: Signed in.
+          headers:
+            Set-Cookie: {description: "With Latchkey-Console: __Host-latchkey, which is HttpOnly, Secure and SameSite=Strict.", schema: {type: string}}
           content: {application/json: {schema: {$ref: "#/components/schemas/SignInReply"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/sso/attempts:
@@ -419,6 +424,18 @@ paths:
           description: The page.
           content: {application/json: {schema: {$ref: "#/components/schemas/LoginsReply"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/own-logins:
+    get:
+      operationId: ownLogins
+      summary: One page of the caller's own logins, from every region that answers.
+      parameters:
+        - {name: after, in: query, description: The next of the page before., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: The page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/LoginsReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/closed-lines:
     post:
       operationId: closeLine
@@ -536,6 +553,8 @@ components:
     Limit: {name: limit, in: query, description: A page also ends after about 400 KiB., schema: {type: integer, minimum: 1, maximum: 5000, default: 1000}}
   securitySchemes:
     signIn: {type: http, scheme: bearer, description: The credential of a sign-in.}
+    consoleCookie: {type: apiKey, in: cookie, name: __Host-latchkey, description: "The same credential, as a browser keeps it."}
+    consoleHeader: {type: apiKey, in: header, name: Latchkey-Console, description: "Any value. With it, the cookie counts and Authorization does not."}
     invitation: {type: http, scheme: bearer, description: An invitation.}
   responses:
     Saved:
@@ -605,9 +624,9 @@ components:
         subject: {type: string}
     SignInReply:
       type: object
-      required: [credential, id, expires_at]
+      required: [id, expires_at]
       properties:
-        credential: {type: string}
+        credential: {type: string, description: Absent only if it comes in a cookie.}
         id: {type: string}
         expires_at: {type: string, format: date-time}
     InvitationRequest:

@@ -28,6 +28,8 @@ import latchkey.model.Need;
 import latchkey.model.Place;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.model.SignIn;
+import latchkey.runtime.Throttle;
 import latchkey.store.LoginPage;
 import latchkey.store.LoginQuery;
 import latchkey.store.StoreCommand;
@@ -48,16 +50,27 @@ public final class Roster {
    *     last page, also those that have gained a device since the first
    * @param next empty on the last page
    */
-  public record Page(List<Part> parts, SortedSet<String> unanswered, String next) {}
+  public record Page(List<Part> parts, SortedSet<String> unanswered, String next) {
+    /** Without the rows that may be anybody's, which can name any device. */
+    Page onlyOf(String principal) {
+      Predicate<Line> own = line -> line.user().equals(principal);
+      return new Page(
+          parts.stream().map(it -> new Part(it.region(), it.page().keeping(own))).toList(),
+          unanswered,
+          next);
+    }
+  }
 
   private static final long CLOSE_TIMEOUT_MS = 3000;
   private static final long NEWS_PATIENCE_MS = 500;
   private static final int LIST_ATTEMPTS = 3;
+  private static final Throttle.Limits OWN_PAGES = new Throttle.Limits(64, 256, 2, 5000, 3000);
 
   private final Core core;
   private final Bearers bearers;
   private final LineCache cache;
   private final Layout founded;
+  private final Throttle ownPages;
 
   /** A cursor's places: those that the cluster was founded with, and then all that it may gain. */
   private final List<Layout.Shard> shards;
@@ -66,6 +79,7 @@ public final class Roster {
     this.core = core;
     this.bearers = bearers;
     this.cache = cache;
+    ownPages = core.pressure.regionalThrottle(OWN_PAGES);
     founded = new Layout(core.around.layout().regions());
     shards =
         Stream.concat(founded.shards().stream(), Layout.POSSIBLE_SHARDS.stream())
@@ -95,6 +109,43 @@ public final class Roster {
         query.device(),
         "source",
         source);
+  }
+
+  /** The caller's own logins. Anyone may ask, so these pages give way to the region's work. */
+  public CompletableFuture<Page> listOwn(
+      String credential, String after, int limit, String source) {
+    return bearers
+        .judge(credential)
+        .thenCompose(
+            by ->
+                core.audited(
+                    ownPage(by, after, limit),
+                    _ -> Stake.GRANT,
+                    "list_logins",
+                    _ -> List.of(),
+                    "sign_in",
+                    by.subject().id(),
+                    "user",
+                    by.principal(),
+                    "source",
+                    source));
+  }
+
+  private CompletableFuture<Page> ownPage(SignIn by, String after, int limit) {
+    var query = new LoginQuery(by.principal(), "", false);
+    Supplier<CompletableFuture<Page>> ask = () -> ask(query, 0, cursor(query, after), limit);
+    return ownPages
+        .enter(by.principal())
+        .thenCompose(
+            admitted -> {
+              if (!admitted) {
+                throw new Refused(Refusal.OVERLOADED);
+              }
+              return core.loop
+                  .call(() -> atLatest(ask, LIST_ATTEMPTS))
+                  .whenComplete((_, _) -> ownPages.leave());
+            })
+        .thenApply(page -> page.onlyOf(by.principal()));
   }
 
   /**

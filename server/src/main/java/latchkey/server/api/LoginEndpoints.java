@@ -20,7 +20,7 @@ import latchkey.server.api.http.Reply;
 import latchkey.store.LoginQuery;
 import latchkey.store.shells.Seen;
 
-/** Lists logins and closes lines, for admins. */
+/** Lists logins and closes lines. */
 record LoginEndpoints(Broker broker) {
 
   private static final int DEFAULT_LIMIT = 100;
@@ -30,6 +30,7 @@ record LoginEndpoints(Broker broker) {
   List<Endpoint> all() {
     return List.of(
         Endpoint.get("/v1/logins", this::list),
+        Endpoint.get("/v1/own-logins", this::listOwn),
         Endpoint.post(
             "/v1/closed-lines",
             // Judged before the body is looked at, so that only an admin learns whether a device
@@ -66,7 +67,21 @@ record LoginEndpoints(Broker broker) {
     return broker
         .roster()
         .list(credential, query, index, text(given, "after", ""), (int) limit, call.source())
-        .thenApplyAsync(page -> Bodies.reply(new LoginPicture(broker.view()).of(page)));
+        .thenApplyAsync(this::reply);
+  }
+
+  private CompletableFuture<Reply> listOwn(Call call) {
+    String credential = call.bearer();
+    var given = Parameters.of(call, "after", "limit");
+    int limit = (int) given.number("limit", DEFAULT_LIMIT, 1, LoginsQuery.MAX_LIMIT);
+    return broker
+        .roster()
+        .listOwn(credential, given.find("after").orElse(""), limit, call.source())
+        .thenApplyAsync(this::reply);
+  }
+
+  private Reply reply(Roster.Page page) {
+    return Bodies.reply(new LoginPicture(broker.view()).of(page));
   }
 
   private CompletableFuture<Reply> close(Call call) {

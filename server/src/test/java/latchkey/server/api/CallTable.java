@@ -121,6 +121,7 @@ final class CallTable {
               SIGNED_IN),
           new Row("/v1/approvals", "{'request_id': '$ID', 'id': 'operator'}", SIGNED_IN),
           new Row("/v1/denials", "{'request_id': '$ID', 'id': 'operator'}", SIGNED_IN),
+          get("/v1/own-logins", SIGNED_IN),
           get("/v1/access", SIGNED_IN),
           get("/v1/access?principal=$SELF", SIGNED_IN),
           new Row("/v1/tokens", "{'device': 'west-ios-0'}", without(SIGNED_IN, SYNC)),

@@ -102,6 +102,11 @@ class ApiIT {
       fleet.logIn("job-0", fleet.device(device()), "tty1");
     }
     JsonNode line = call(200, "/v1/logins?principal=job-0", admin, null).at("/logins/0/line");
+    String owner = signIn(lab.file().jobs().getFirst().key());
+    assertThat(call(200, "/v1/own-logins", owner, null).findValuesAsString("user"))
+        .containsOnly("job-0");
+    assertThat(call(200, "/v1/own-logins", admin, null).get("logins")).isEmpty();
+    assertThat(code(400, "/v1/own-logins?principal=job-1", owner, null)).isEqualTo("invalid");
     assertThat(call(200, "/v1/closed-lines", admin, "{'line': " + line + "}")).isEqualTo(line);
     long seen = call(200, "/v1/retired-names", admin, null).get("seen").asLong();
     String close = "{'request_id': 'n', 'subjects': ['principal:job-0'], 'seen': " + seen + "}";
