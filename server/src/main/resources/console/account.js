@@ -1,7 +1,8 @@
-// The user's own sign-in and rights.
+// The user's own sign-in, rights and logins.
 
 import { get } from "./api.js";
 import { div, fill, h, hint, mono, notice, table, utc } from "./dom.js";
+import { ownLogins } from "./logins.js";
 
 const SHOWN_ELSEWHERE = new Set(["name", "role", "principal_groups", "principals"]);
 
@@ -37,5 +38,5 @@ export function accountPage({ me }) {
       ),
     (problem) => fill(place, notice("bad", problem.message)),
   );
-  return [h("h1", {}, me.name), place];
+  return [h("h1", {}, me.name), place, h("h2", {}, "Logins"), ownLogins()];
 }

@@ -40,6 +40,21 @@ function choicesFor({ token, line: { user, device } }) {
   return choices;
 }
 
+async function readPage(path, query) {
+  const page = await get(path, query);
+  return {
+    rows: [...page.logins, ...(page.unnamed ?? [])],
+    missing: [...page.unanswered, ...(page.lost ?? [])],
+    next: page.next,
+  };
+}
+
+export function ownLogins() {
+  const place = div("");
+  listing(place, COLUMNS, (after) => readPage("/v1/own-logins", { after }));
+  return place;
+}
+
 export function loginsPage({ may }) {
   const results = div("");
   const columns = { ...COLUMNS };
@@ -51,14 +66,7 @@ export function loginsPage({ may }) {
   function show(query, heading) {
     const place = div("");
     fill(results, heading, place);
-    listing(place, columns, async (after) => {
-      const page = await get("/v1/logins", { ...query, after });
-      return {
-        rows: [...page.logins, ...(page.unnamed ?? [])],
-        missing: [...page.unanswered, ...(page.lost ?? [])],
-        next: page.next,
-      };
-    });
+    listing(place, columns, (after) => readPage("/v1/logins", { ...query, after }));
   }
 
   /** With the index, only regions that already enforce the mark answer. */

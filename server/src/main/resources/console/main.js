@@ -15,7 +15,7 @@ const PAGES = [
   { hash: "#logins", title: "Logins", build: loginsPage, right: "read" },
   { hash: "#regions", title: "Regions", build: regionsPage },
   { hash: "#audit", title: "Audit", build: auditPage, right: "read" },
-  { hash: "#rights", title: "My rights", build: accountPage },
+  { hash: "#account", title: "Account", build: accountPage },
 ];
 
 const WARNINGS = {

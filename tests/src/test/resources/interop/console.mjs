@@ -49,8 +49,15 @@ async function visit() {
 
 const sees = (page, text) => page.getByText(text).first().waitFor();
 const press = (page, name) => page.getByRole("button", { name }).first().click();
-const picture = (page, name) =>
-  page.screenshot({ path: `${pictureDir}/${name}.png`, caret: "initial" });
+
+/** Also checks that the page fits each width. */
+async function picture(page, name) {
+  for (const width of [375, 1280]) {
+    await page.setViewportSize({ width, height: 720 });
+    await page.screenshot({ path: `${pictureDir}/${name}-${width}.png`, caret: "initial" });
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width, name);
+  }
+}
 
 async function open(page, name) {
   await page.getByRole("link", { name }).click();
@@ -95,14 +102,15 @@ async function anEngineerLogsIn(page) {
   await page.keyboard.type("/west");
   assert.equal(await page.getByRole("combobox").inputValue(), "west");
   await picture(page, "connect");
-  await page.setViewportSize({ width: 375, height: 720 });
-  await picture(page, "phone");
-  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 375);
   assert.deepEqual(await page.locator("nav a").allTextContents(), [
     "Connect",
     "Regions",
-    "My rights",
+    "Account",
   ]);
+  await open(page, "Account");
+  await page.getByRole("row").filter({ hasText: user }).getByText("live").waitFor();
+  await picture(page, "account");
+  await open(page, "Connect");
   return user;
 }
 
@@ -159,9 +167,8 @@ async function signOnAndOut(page) {
     await route.fulfill({ status: 303, headers: { location } });
   });
   await press(page, "Use single sign-on");
-  await open(page, "My rights");
+  await open(page, "Account");
   await page.getByRole("cell", { name: "read-only" }).waitFor();
-  await picture(page, "rights");
   await open(page, "Connect");
   await mint(page, ROUTER);
   await page.clock.setFixedTime(Date.now() + 3_600_000);

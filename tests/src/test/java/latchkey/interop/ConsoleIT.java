@@ -34,7 +34,7 @@ class ConsoleIT {
   void anEngineerAndAResponderDoTheirJobsInChromium() throws Exception {
     Tool.NODE.require();
     Tool.CHROMIUM.require();
-    run("lab", "up", "--dir", labDir(), "--brief", "--servers", 1, "--devices", 6000);
+    run("lab", "up", "--dir", labDir(), "--brief", "--servers", 1, "--devices", 45_000);
     try (var lab = Lab.open(labDir());
         var fleet = new TestFleet(lab.file());
         var provider =
