@@ -477,6 +477,8 @@ paths:
         - {name: user, in: query, schema: {type: string}}
         - {name: device, in: query, schema: {type: string}}
         - {name: event, in: query, description: One of those in docs/audit.md. Any other is invalid., schema: {type: string}}
+        - {name: command, in: query, description: "RE2 that a command must contain, ignoring case. A page may then be empty and have a next.", schema: {type: string}}
+        - {name: outcome, in: query, description: "An outcome, or not_ok for every failure. A page may then be empty and have a next.", schema: {type: string}}
         - {name: since, in: query, description: Records of this time are included., schema: {type: string, format: date-time}}
         - {name: until, in: query, description: Records of this time are not., schema: {type: string, format: date-time}}
         - {name: after, in: query, description: "The next of the page before, with the same filters.", schema: {type: string}}

@@ -79,6 +79,31 @@ async function mint(page, device) {
   return { user: await read("name"), token: await read("token") };
 }
 
+/** Prints the times, and sets no limit on them. */
+async function timeTheSearch(page) {
+  const times = await page.getByRole("combobox").evaluate(async (input) => {
+    const ms = [];
+    for (const query of ["west-nxos-1234", "os 9 e t", "nothing at all", "central 77 junos"]) {
+      for (let length = 1; length <= query.length; length++) {
+        const start = performance.now();
+        input.value = query.slice(0, length);
+        input.dispatchEvent(new Event("input"));
+        await new Promise((painted) => requestAnimationFrame(() => setTimeout(painted)));
+        ms.push(Math.round(performance.now() - start));
+      }
+    }
+    ms.sort((a, b) => a - b);
+    const pages = performance.getEntries().filter((it) => it.name.includes("/v1/access"));
+    return {
+      medianKeyMs: ms[ms.length >> 1],
+      slowestKeyMs: ms.at(-1),
+      loadMs: Math.round(pages.at(-1).responseEnd - pages[0].startTime),
+      loadBytes: pages.reduce((sum, it) => sum + it.encodedBodySize, 0),
+    };
+  });
+  console.log(JSON.stringify(times));
+}
+
 async function anEngineerLogsIn(page) {
   await signIn(page, { name: engineer.name, password: "not the password" });
   await page.getByRole("alert").waitFor();
@@ -86,6 +111,7 @@ async function anEngineerLogsIn(page) {
   await signIn(page, engineer);
   await page.getByRole("combobox").fill("NXOS-0 west");
   await page.getByRole("option", { name: ROUTER, selected: true }).waitFor();
+  await timeTheSearch(page);
   const { user, token } = await mint(page, ROUTER);
   assert.equal(await ask("log in", user, ROUTER, token), "yes");
   assert.match(await ask("log in again", user, ROUTER, token), /^no/);
@@ -154,6 +180,8 @@ async function aResponderRevokes(page, user) {
   await ask("await record", MARKUP);
   await open(page, "Audit");
   await page.getByLabel("User").fill(engineer.name);
+  await page.getByLabel("Command").fill("^show <b>");
+  await page.getByLabel("Outcome").fill("not_ok");
   await press(page, "Search");
   await sees(page, MARKUP);
   await picture(page, "audit");

@@ -1,5 +1,6 @@
 package latchkey.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -68,19 +69,31 @@ final class AuditCommand implements Callable<Integer> {
   @Option(names = "--event", paramLabel = "EVENT", description = "Only these, such as account.")
   private @Nullable String event;
 
+  @Option(names = "--command", paramLabel = "PATTERN", description = "Only commands that contain this RE2 pattern, in any case.")
+  private @Nullable String command;
+
+  @Option(names = "--outcome", paramLabel = "OUTCOME", description = "Only these, such as rule. For every failure, give not_ok.")
+  private @Nullable String outcome;
+
   @Option(names = "--since", paramLabel = "T", converter = Time.class, description = "From then.")
   private @Nullable Instant since;
 
   @Option(names = "--until", paramLabel = "T", converter = Time.class, description = "Before then.")
   private @Nullable Instant until;
 
+  @Option(names = "--csv", description = "Print CSV that is safe to open in a spreadsheet.")
+  private boolean csv;
+
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
   @Mixin private final Output output = new Output();
 
   @Override
   public Integer call() throws IOException {
+    if (csv && output.isJson()) {
+      throw Refused.invalid("Give --csv or --json, not both.");
+    }
     var ascii = JsonMapper.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
-    var query = new AuditQuery(user, device, event, since, until);
+    var query = new AuditQuery(user, device, event, since, until, command, outcome);
     var unanswered = new TreeSet<String>();
     var gaps = new ArrayList<AuditReply.Gap>();
     boolean any = false;
@@ -91,15 +104,16 @@ final class AuditCommand implements Callable<Integer> {
         AuditReply page =
             Connection.await(
                 connection.client().audit(credential, query, next, AuditQuery.MAX_LIMIT));
-        var text = new StringBuilder();
+        var text = new StringBuilder(csv && next == null ? AuditCsv.header() : "");
         for (JsonNode record : page.records()) {
+          if (csv) { text.append(AuditCsv.row(record)); } else {
           text.append(output.isJson() ? ascii.writeValueAsString(record) : line(record, ascii));
-          text.append('\n');
+          text.append('\n'); }
           any = true;
         }
         unanswered.addAll(page.unanswered());
         gaps.addAll(requireNonNullElse(page.gaps(), List.of()));
-        next = output.print(text) ? page.next() : null;
+        next = output.print(text.toString().getBytes(UTF_8)) ? page.next() : null;
       } while (next != null);
     }
     if (!any && !output.isJson()) {

@@ -9,13 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param since records of this time are included
  * @param until records of this time are not
+ * @param command RE2, which is sought anywhere in a command
  */
 public record AuditQuery(
     @Nullable String user,
     @Nullable String device,
     @Nullable String event,
     @Nullable Instant since,
-    @Nullable Instant until) {
+    @Nullable Instant until, @Nullable String command, @Nullable String outcome) {
   public static final int MAX_LIMIT = 10_000;
 
   /** Every event that any release has recorded. */
@@ -48,4 +49,8 @@ public record AuditQuery(
           "suppressed",
           "upgrade",
           "vouch");
+
+  public AuditQuery(@Nullable String user, @Nullable String device, @Nullable String event, @Nullable Instant since, @Nullable Instant until) {
+    this(user, device, event, since, until, null, null);
+  }
 }

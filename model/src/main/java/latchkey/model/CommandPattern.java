@@ -2,6 +2,7 @@ package latchkey.model;
 
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import java.util.function.Function;
 
 /** A rule's pattern, known to be safe to compile and to match in a {@link PatternSet}. */
 record CommandPattern(Re2Program program) {
@@ -14,18 +15,22 @@ record CommandPattern(Re2Program program) {
 
   /** Throws {@link Refused}, with a message that quotes nothing, if it is malformed or unsafe. */
   static CommandPattern of(String text) {
+    return compile(text, MAX_STEPS, pattern -> new CommandPattern(Re2Program.of(pattern)));
+  }
+
+  static <T> T compile(String text, int maxSteps, Function<Pattern, T> finish) {
     PatternCost cost = PatternCost.of(text);
     if (cost.unfoldable()) {
       throw Refused.invalid(
           "The case of U+1C80 to U+1C88 cannot be ignored. Leave them out of the range, or write"
               + " [^\\x00-\\x7F] for everything outside ASCII.");
     }
-    if (cost.steps() > MAX_STEPS || cost.depth() > MAX_DEPTH) {
+    if (cost.steps() > maxSteps || cost.depth() > MAX_DEPTH) {
       throw Refused.invalid(
           "It is too large once its repeats are written out. Use * or +, or smaller counts.");
     }
     try {
-      return new CommandPattern(Re2Program.of(Pattern.compile(text, Pattern.CASE_INSENSITIVE)));
+      return finish.apply(Pattern.compile(text, Pattern.CASE_INSENSITIVE));
     } catch (PatternSyntaxException e) {
       throw Refused.invalid("It is not valid RE2: " + e.getDescription() + ".");
     } catch (RuntimeException unforeseenByTheParser) {

@@ -172,6 +172,18 @@ class AuditIT {
     assertThat(run(0, "audit --device gone-2"))
         .contains("enable secret [secret]")
         .doesNotContain("hunter2");
+    assertThat(search("--command hunter")).isEmpty();
+    assertThat(search("--command ^ENABLE.+secret")).hasSize(1);
+    assertThat(run(0, "audit --event search_audit")).doesNotContain("hunter");
+
+    var byCommand = new AuditQuery(null, null, null, null, null, "^a \\x1b", null);
+    first = client.audit(admin, byCommand, null, 40).join();
+    assertThat(first.records()).hasSize(40);
+    assertThat(client.audit(admin, byCommand, first.next(), 40).join().records())
+        .isEqualTo(rest.records());
+    assertThat(run(0, "audit --device gone-1 --csv")).startsWith("\uFEFFtime,").hasLineCount(49);
+    assertThat(run(0, "audit --device gone-1 --outcome ok --csv")).hasLineCount(1);
+    assertThat(run(1, "audit --csv --json")).contains("not both");
   }
 
   @Test

@@ -63,7 +63,9 @@ class ConsoleIT {
         transcript.append(line).append('\n');
         if (line.startsWith("? ")) {
           answers.println(answer(line.substring(2).split("\t", -1), lab, fleet));
-        }
+        } else {
+ System.out.println(line);
+}
       }
       assertThat(script.waitFor()).as("%s", transcript).isZero();
     } finally {

@@ -1,5 +1,10 @@
 package latchkey.server.api;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.stream.Stream;
+import latchkey.audit.Found;
+import latchkey.audit.Stored;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -61,6 +66,8 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
     }
   }
 
+  private record Page(List<String> records, Optional<Place> through) {}
+
   List<Endpoint> all() {
     return List.of(
         Endpoint.get(
@@ -73,7 +80,9 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
   }
 
   private CompletableFuture<Reply> search(SignIn by, Call call) {
-    var given = Parameters.of(call, "user", "device", "event", "since", "until", "after", "limit");
+    var given = Parameters.of(call, "user", "device", "event", "command", "outcome", "since", "until", "after", "limit");
+    var filter = AuditFilter.of(given);
+    int limit = (int) given.number("limit", DEFAULT_LIMIT, 1, AuditQuery.MAX_LIMIT);
     Optional<Cursor> cursor = given.find("after").map(Cursor::parse);
     Place since = Place.before(timeMs(given, "since").orElse(0L));
     var search =
@@ -81,7 +90,7 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
             keys(given),
             cursor.map(Cursor::after).filter(place -> place.compareTo(since) > 0).orElse(since),
             timeMs(given, "until").orElse(Long.MAX_VALUE),
-            (int) given.number("limit", DEFAULT_LIMIT, 1, AuditQuery.MAX_LIMIT));
+filter.keepsAll() ? limit : AuditQuery.MAX_LIMIT);
     if (!Feature.AUDIT_COPIES.isOnAt(broker.view().level())) {
       throw new Refused(
           Refusal.CONFLICT, "Searching needs feature level 2. Run 'latchkey upgrade' first.");
@@ -89,7 +98,7 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
     String filters =
         String.join(
             " ",
-            search.keys().stream().map(it -> Names.fold(it.kind() + "=") + it.name()).toList());
+            Stream.concat(search.keys().stream().map(it -> Names.fold(it.kind() + "=") + it.name()), filter.words()).toList());
     broker
         .audit()
         .note(
@@ -119,7 +128,7 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
             answer ->
                 cluster
                     .gaps(landmarks.resultNow(), answer.silent())
-                    .thenApplyAsync(gaps -> reply(by, answer, stranded.resultNow(), gaps)));
+                    .thenApplyAsync(gaps -> reply(shown(by, answer.found(), filter, limit), answer, stranded.resultNow(), gaps)));
   }
 
   private List<Key> keys(Parameters given) {
@@ -156,31 +165,36 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
   }
 
   /** The records are JSON already, and go out as they are stored, but for secrets. */
-  private Reply reply(
-      SignIn by, ClusterSearch.Answer answer, Set<String> stranded, List<Gap> gaps) {
+  private Page shown(SignIn by, Found found, AuditFilter filter, int limit) {
+    var remasking = new Remasking(Platforms.in(broker::view));
+    boolean seesLocks = Authority.of(broker.view().estate(), by.principal()).seesCodeLocks();
+    Stream<String> lines =
+        found.lines().lines().map(remasking::apply).map(it -> seesLocks ? it : asItsCallerHeard(it));
+    if (filter.keepsAll()) {
+      return new Page(lines.toList(), found.through());
+    }
+    List<Stored> kept =
+        lines.map(it -> requireNonNull(Stored.parse(it))).filter(filter::keeps).limit(limit).toList();
+    return new Page(
+        kept.stream().map(Stored::json).toList(),
+        kept.size() == limit ? Optional.of(kept.getLast().place()) : found.through());
+  }
+
+  private static Reply reply(
+      Page page, ClusterSearch.Answer answer, Set<String> stranded, List<Gap> gaps) {
     var unanswered = new LinkedHashSet<>(answer.unanswered());
     unanswered.addAll(stranded);
     gaps.forEach(gap -> unanswered.add(gap.region()));
-    var remasking = new Remasking(Platforms.in(broker::view));
-    boolean seesLocks = Authority.of(broker.view().estate(), by.principal()).seesCodeLocks();
     return Reply.json(
         StreamedJson.object(
             json -> {
               json.writeArrayPropertyStart("records");
-              answer
-                  .found()
-                  .lines()
-                  .lines()
-                  .map(remasking::apply)
-                  .map(line -> seesLocks ? line : asItsCallerHeard(line))
-                  .forEach(json::writeRawValue);
+page.records().forEach(json::writeRawValue);
               json.writeEndArray().writeArrayPropertyStart("unanswered");
               unanswered.forEach(json::writeString);
               json.writeEndArray();
               write(gaps, json);
-              answer
-                  .found()
-                  .through()
+              page.through()
                   .map(place -> new Cursor(place, List.copyOf(answer.silent())).text())
                   .ifPresent(next -> json.writeStringProperty("next", next));
             }));

@@ -1,0 +1,91 @@
+package latchkey.server.api;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import latchkey.audit.Stored;
+import latchkey.model.Names;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.SearchPattern;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The filters of a search that no index serves. Give it records only as their reader may see them,
+ * or a pattern could spell out a masked secret.
+ */
+record AuditFilter(Optional<SearchPattern> command, Optional<String> outcome) {
+  private static final String NOT_OK = "not_ok";
+  private static final List<String> NO_FAILURES = List.of("", "ok", "asked");
+  private static final List<String> OUTCOMES =
+      Stream.concat(
+              Stream.of(
+                  "ok",
+                  NOT_OK,
+                  "asked",
+                  "denied",
+                  "failed",
+                  "nak",
+                  "no_answer",
+                  "unreachable",
+                  "unsupported"),
+              Arrays.stream(Refusal.values()).map(Refusal::code))
+          .toList();
+
+  static AuditFilter of(Parameters given) {
+    return new AuditFilter(
+        given.find("command").map(AuditFilter::patternOf),
+        given.find("outcome").map(Names::fold).map(AuditFilter::known));
+  }
+
+  private static SearchPattern patternOf(String text) {
+    try {
+      return new SearchPattern(text);
+    } catch (Refused refused) {
+      throw Refused.invalid("'command' is a pattern. " + refused.getMessage());
+    }
+  }
+
+  /** An empty result for a mistyped outcome would say that nothing had happened. */
+  private static String known(String outcome) {
+    if (!OUTCOMES.contains(outcome)) {
+      throw Refused.invalid(
+          "There is no such outcome. The outcomes are: " + String.join(", ", OUTCOMES) + ".");
+    }
+    return outcome;
+  }
+
+  boolean keepsAll() {
+    return command.isEmpty() && outcome.isEmpty();
+  }
+
+  boolean keeps(Stored record) {
+    return outcome.map(it -> hasOutcome(record, it)).orElse(true)
+        && command.map(it -> hasCommand(record, it)).orElse(true);
+  }
+
+  /** For the search's own record. A pattern is left out, since it may be a leaked secret. */
+  Stream<String> words() {
+    return Stream.concat(
+        command.map(_ -> "command=[withheld]").stream(),
+        outcome.map(it -> "outcome=" + it).stream());
+  }
+
+  private static boolean hasOutcome(Stored record, String wanted) {
+    String found = record.field("outcome");
+    return wanted.equals(NOT_OK) ? !NO_FAILURES.contains(found) : wanted.equals(found);
+  }
+
+  private static boolean hasCommand(Stored record, SearchPattern pattern) {
+    String text = record.field("command");
+    if (text.contains("\\")) {
+      text = JsonMapper.shared().readValue('"' + text + '"', String.class);
+    }
+    String enter = " <cr>";
+    return !text.isEmpty()
+        && (pattern.isIn(text)
+            || (text.endsWith(enter)
+                && pattern.isIn(text.substring(0, text.length() - enter.length()))));
+  }
+}
