@@ -32,7 +32,8 @@ async function request(path, options) {
   } catch {
     throw new Problem({ status: 0, detail: "This server did not answer." });
   }
-  clockOffsetMs = Date.parse(response.headers.get("Date")) - Date.now() || 0;
+  // The header drops the fraction of a second, and a countdown must not run long.
+  clockOffsetMs = Date.parse(response.headers.get("Date")) + 1000 - Date.now() || 0;
   if (response.ok) return reply;
   const problem = new Problem({ ...reply, status: response.status });
   if (response.status === 401) dispatchEvent(new CustomEvent("unauthorized", { detail: problem }));

@@ -58,7 +58,12 @@ export function form(className, act, ...children) {
 /** @param columns for each heading, a function from a row to its cell */
 export function table(columns, rows) {
   const headings = Object.keys(columns).map((name) => h("th", { scope: "col" }, name));
-  const cells = (row) => Object.values(columns).map((cell) => h("td", {}, cell(row)));
+  const cells = (row) =>
+    Object.entries(columns).map(([heading, content]) => {
+      const cell = h("td", {}, div("", content(row)));
+      cell.dataset.heading = heading;
+      return cell;
+    });
   const body = rows.map((row) => h("tr", {}, cells(row)));
   return div("table", h("table", {}, h("thead", {}, h("tr", {}, headings)), h("tbody", {}, body)));
 }

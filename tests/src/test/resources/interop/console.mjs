@@ -1,11 +1,11 @@
-// Uses the console in Chromium: node console.mjs INSTALL_DIR LAB_JSON PICTURE_DIR
+// Uses the console in Chromium: node console.mjs INSTALL_DIR LAB_JSON PICTURE_DIR PROVIDER_HOST
 // A line of output that begins with "? " asks ConsoleIT to act on the lab, and to answer in a line.
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { createRequire } from "node:module";
 import { createInterface } from "node:readline";
 
-const [installDir, labFile, pictureDir] = process.argv.slice(2);
+const [installDir, labFile, pictureDir, providerHost] = process.argv.slice(2);
 const { chromium } = createRequire(`${installDir}/`)("playwright-core");
 const lab = JSON.parse(readFileSync(labFile));
 const server = new URL(lab.regions.find((it) => it.name === "west").servers[0].api);
@@ -25,7 +25,7 @@ const browser = await chromium.launch({
   executablePath: "/usr/bin/chromium",
   args: [
     "--no-proxy-server",
-    `--host-resolver-rules=MAP *.test ${server.host}, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1`,
+    `--host-resolver-rules=MAP *.test ${server.host}, MAP * ~NOTFOUND, EXCLUDE ${providerHost}`,
   ],
 });
 const scriptErrors = [];
@@ -188,13 +188,9 @@ async function aResponderRevokes(page, user) {
 }
 
 async function signOnAndOut(page) {
-  // The provider's login page is a query.
-  await page.route(/^https:\/\/127.0.0.1:\d+\/auth\?/, async (route) => {
-    const response = await route.fetch({ maxRedirects: 0 });
-    const location = `${response.headers().location}?subject=sam&acr=mfa`;
-    await route.fulfill({ status: 303, headers: { location } });
-  });
   await press(page, "Use single sign-on");
+  await page.getByLabel("Subject").fill("sam");
+  await page.keyboard.press("Enter");
   await open(page, "Account");
   await page.getByRole("cell", { name: "read-only" }).waitFor();
   await open(page, "Connect");

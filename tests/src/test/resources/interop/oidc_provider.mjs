@@ -1,5 +1,5 @@
 // Runs oidc-provider on loopback: node oidc_provider.mjs INSTALL_DIR ISSUER CERTIFICATE KEY SECRET
-// Its login page is a query, ?subject=...&acr=..., so that a test needs no browser.
+// Its login page takes a query, ?subject=...&acr=..., so that a test needs no browser.
 import { generateKeyPairSync, randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:https";
@@ -28,6 +28,12 @@ const provider = new Provider(issuer, {
 
 async function logIn(request, response, query) {
   const accountId = query.get("subject");
+  if (accountId === null) {
+    response.setHeader("Content-Type", "text/html");
+    return response.end(
+      "<form><input name=subject aria-label=Subject><input type=hidden name=acr value=mfa></form>",
+    );
+  }
   const grant = new provider.Grant({ accountId, clientId: "latchkey" });
   grant.addOIDCScope("openid");
   await provider.interactionFinished(request, response, {

@@ -69,10 +69,16 @@ final class AuditCommand implements Callable<Integer> {
   @Option(names = "--event", paramLabel = "EVENT", description = "Only these, such as account.")
   private @Nullable String event;
 
-  @Option(names = "--command", paramLabel = "PATTERN", description = "Only commands that contain this RE2 pattern, in any case.")
+  @Option(
+      names = "--command",
+      paramLabel = "PATTERN",
+      description = "Only commands that contain this RE2 pattern, in any case.")
   private @Nullable String command;
 
-  @Option(names = "--outcome", paramLabel = "OUTCOME", description = "Only these, such as rule. For every failure, give not_ok.")
+  @Option(
+      names = "--outcome",
+      paramLabel = "OUTCOME",
+      description = "Only these, such as rule. For every failure, give not_ok.")
   private @Nullable String outcome;
 
   @Option(names = "--since", paramLabel = "T", converter = Time.class, description = "From then.")
@@ -106,9 +112,12 @@ final class AuditCommand implements Callable<Integer> {
                 connection.client().audit(credential, query, next, AuditQuery.MAX_LIMIT));
         var text = new StringBuilder(csv && next == null ? AuditCsv.header() : "");
         for (JsonNode record : page.records()) {
-          if (csv) { text.append(AuditCsv.row(record)); } else {
-          text.append(output.isJson() ? ascii.writeValueAsString(record) : line(record, ascii));
-          text.append('\n'); }
+          if (csv) {
+            text.append(AuditCsv.row(record));
+          } else {
+            text.append(output.isJson() ? ascii.writeValueAsString(record) : line(record, ascii));
+            text.append('\n');
+          }
           any = true;
         }
         unanswered.addAll(page.unanswered());

@@ -71,8 +71,7 @@ final class AuditCsv {
   }
 
   private static String inert(String value) {
-    String seen =
-        UNSEEN.matcher(value).replaceAll(it -> escaped(it.group()).replace("\\", "\\\\"));
+    String seen = UNSEEN.matcher(value).replaceAll(it -> escaped(it.group()).replace("\\", "\\\\"));
     return BEFORE_A_FORMULA.matcher(seen).replaceAll(";'");
   }
 

@@ -21,7 +21,9 @@ class AuditCsvTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"=1+1", " =1", "+1", "-1", "@A1", "＝1", "'a", "007", "1e5", "1/2", "mar-1", "TRUE"})
+      strings = {
+        "=1+1", " =1", "+1", "-1", "@A1", "＝1", "'a", "007", "1e5", "1/2", "mar-1", "TRUE"
+      })
   void whatASpreadsheetWouldAlterIsMarkedAsText(String text) {
     assertThat(readBack("port", text).get("port").asString()).isEqualTo("'" + text);
   }

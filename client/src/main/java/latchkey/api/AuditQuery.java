@@ -16,7 +16,9 @@ public record AuditQuery(
     @Nullable String device,
     @Nullable String event,
     @Nullable Instant since,
-    @Nullable Instant until, @Nullable String command, @Nullable String outcome) {
+    @Nullable Instant until,
+    @Nullable String command,
+    @Nullable String outcome) {
   public static final int MAX_LIMIT = 10_000;
 
   /** Every event that any release has recorded. */
@@ -50,7 +52,12 @@ public record AuditQuery(
           "upgrade",
           "vouch");
 
-  public AuditQuery(@Nullable String user, @Nullable String device, @Nullable String event, @Nullable Instant since, @Nullable Instant until) {
+  public AuditQuery(
+      @Nullable String user,
+      @Nullable String device,
+      @Nullable String event,
+      @Nullable Instant since,
+      @Nullable Instant until) {
     this(user, device, event, since, until, null, null);
   }
 }

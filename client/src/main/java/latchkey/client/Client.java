@@ -228,8 +228,8 @@ public final class Client {
             + parameter("user", query.user())
             + parameter("device", query.device())
             + parameter("event", query.event())
- + parameter("command", query.command())
- + parameter("outcome", query.outcome())
+            + parameter("command", query.command())
+            + parameter("outcome", query.outcome())
             + parameter("since", query.since())
             + parameter("until", query.until())
             + parameter("after", after);

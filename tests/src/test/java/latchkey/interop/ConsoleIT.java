@@ -55,7 +55,8 @@ class ConsoleIT {
                 "tests/src/test/resources/interop/console.mjs",
                 Path.of("target/browser").toAbsolutePath().toString(),
                 LabFile.in(labDir()).toString(),
-                "target/console-pictures"));
+                "target/console-pictures",
+                Daemon.HOST));
     var transcript = new StringBuilder();
     try (var lines = script.inputReader(UTF_8);
         var answers = new PrintStream(script.getOutputStream(), true, UTF_8)) {
@@ -64,8 +65,8 @@ class ConsoleIT {
         if (line.startsWith("? ")) {
           answers.println(answer(line.substring(2).split("\t", -1), lab, fleet));
         } else {
- System.out.println(line);
-}
+          System.out.println(line);
+        }
       }
       assertThat(script.waitFor()).as("%s", transcript).isZero();
     } finally {

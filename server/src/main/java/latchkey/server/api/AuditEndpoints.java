@@ -2,9 +2,6 @@ package latchkey.server.api;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.stream.Stream;
-import latchkey.audit.Found;
-import latchkey.audit.Stored;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -16,13 +13,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import latchkey.api.AuditQuery;
 import latchkey.audit.ClusterSearch;
+import latchkey.audit.Found;
 import latchkey.audit.Gap;
 import latchkey.audit.Key;
 import latchkey.audit.Landmark;
 import latchkey.audit.Place;
 import latchkey.audit.Search;
+import latchkey.audit.Stored;
 import latchkey.model.Abbreviations;
 import latchkey.model.Authority;
 import latchkey.model.Names;
@@ -80,7 +80,10 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
   }
 
   private CompletableFuture<Reply> search(SignIn by, Call call) {
-    var given = Parameters.of(call, "user", "device", "event", "command", "outcome", "since", "until", "after", "limit");
+    var given =
+        Parameters.of(
+            call, "user", "device", "event", "command", "outcome", "since", "until", "after",
+            "limit");
     var filter = AuditFilter.of(given);
     int limit = (int) given.number("limit", DEFAULT_LIMIT, 1, AuditQuery.MAX_LIMIT);
     Optional<Cursor> cursor = given.find("after").map(Cursor::parse);
@@ -90,7 +93,7 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
             keys(given),
             cursor.map(Cursor::after).filter(place -> place.compareTo(since) > 0).orElse(since),
             timeMs(given, "until").orElse(Long.MAX_VALUE),
-filter.keepsAll() ? limit : AuditQuery.MAX_LIMIT);
+            filter.keepsAll() ? limit : AuditQuery.MAX_LIMIT);
     if (!Feature.AUDIT_COPIES.isOnAt(broker.view().level())) {
       throw new Refused(
           Refusal.CONFLICT, "Searching needs feature level 2. Run 'latchkey upgrade' first.");
@@ -98,7 +101,10 @@ filter.keepsAll() ? limit : AuditQuery.MAX_LIMIT);
     String filters =
         String.join(
             " ",
-            Stream.concat(search.keys().stream().map(it -> Names.fold(it.kind() + "=") + it.name()), filter.words()).toList());
+            Stream.concat(
+                    search.keys().stream().map(it -> Names.fold(it.kind() + "=") + it.name()),
+                    filter.words())
+                .toList());
     broker
         .audit()
         .note(
@@ -128,7 +134,13 @@ filter.keepsAll() ? limit : AuditQuery.MAX_LIMIT);
             answer ->
                 cluster
                     .gaps(landmarks.resultNow(), answer.silent())
-                    .thenApplyAsync(gaps -> reply(shown(by, answer.found(), filter, limit), answer, stranded.resultNow(), gaps)));
+                    .thenApplyAsync(
+                        gaps ->
+                            reply(
+                                shown(by, answer.found(), filter, limit),
+                                answer,
+                                stranded.resultNow(),
+                                gaps)));
   }
 
   private List<Key> keys(Parameters given) {
@@ -169,12 +181,20 @@ filter.keepsAll() ? limit : AuditQuery.MAX_LIMIT);
     var remasking = new Remasking(Platforms.in(broker::view));
     boolean seesLocks = Authority.of(broker.view().estate(), by.principal()).seesCodeLocks();
     Stream<String> lines =
-        found.lines().lines().map(remasking::apply).map(it -> seesLocks ? it : asItsCallerHeard(it));
+        found
+            .lines()
+            .lines()
+            .map(remasking::apply)
+            .map(it -> seesLocks ? it : asItsCallerHeard(it));
     if (filter.keepsAll()) {
       return new Page(lines.toList(), found.through());
     }
     List<Stored> kept =
-        lines.map(it -> requireNonNull(Stored.parse(it))).filter(filter::keeps).limit(limit).toList();
+        lines
+            .map(it -> requireNonNull(Stored.parse(it)))
+            .filter(filter::keeps)
+            .limit(limit)
+            .toList();
     return new Page(
         kept.stream().map(Stored::json).toList(),
         kept.size() == limit ? Optional.of(kept.getLast().place()) : found.through());
@@ -189,7 +209,7 @@ filter.keepsAll() ? limit : AuditQuery.MAX_LIMIT);
         StreamedJson.object(
             json -> {
               json.writeArrayPropertyStart("records");
-page.records().forEach(json::writeRawValue);
+              page.records().forEach(json::writeRawValue);
               json.writeEndArray().writeArrayPropertyStart("unanswered");
               unanswered.forEach(json::writeString);
               json.writeEndArray();
