@@ -1,6 +1,5 @@
 package latchkey.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -110,7 +109,8 @@ final class AuditCommand implements Callable<Integer> {
         AuditReply page =
             Connection.await(
                 connection.client().audit(credential, query, next, AuditQuery.MAX_LIMIT));
-        var text = new StringBuilder(csv && next == null ? AuditCsv.header() : "");
+        var text = new StringBuilder();
+if (csv && next == null) { Terminal.draw(AuditCsv.BYTE_ORDER_MARK); text.append(AuditCsv.header()); }
         for (JsonNode record : page.records()) {
           if (csv) {
             text.append(AuditCsv.row(record));
@@ -122,7 +122,7 @@ final class AuditCommand implements Callable<Integer> {
         }
         unanswered.addAll(page.unanswered());
         gaps.addAll(requireNonNullElse(page.gaps(), List.of()));
-        next = output.print(text.toString().getBytes(UTF_8)) ? page.next() : null;
+        next = output.print(text) ? page.next() : null;
       } while (next != null);
     }
     if (!any && !output.isJson()) {

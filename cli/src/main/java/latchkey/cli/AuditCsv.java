@@ -29,7 +29,7 @@ final class AuditCsv {
           "reason");
 
   /** Without it, Excel does not read the file as UTF-8. */
-  private static final String BYTE_ORDER_MARK = "\uFEFF";
+  static final String BYTE_ORDER_MARK = "\uFEFF";
 
   /** A word, a small whole number, an IPv4 address or a time: none of them is altered. */
   private static final Pattern SAFE =
@@ -48,12 +48,12 @@ final class AuditCsv {
       CsvMapper.builder()
           .enable(CsvWriteFeature.ALWAYS_QUOTE_STRINGS)
           .build()
-          .writer(CsvSchema.emptySchema().withLineSeparator("\r\n"));
+          .writer(CsvSchema.emptySchema());
 
   private AuditCsv() {}
 
   static String header() {
-    return BYTE_ORDER_MARK + String.join(",", FIELDS) + ",other\r\n";
+    return String.join(",", FIELDS) + ",other\n";
   }
 
   static String row(JsonNode record) {

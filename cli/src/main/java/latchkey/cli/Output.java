@@ -24,12 +24,6 @@ final class Output {
     return !System.out.append(part).checkError();
   }
 
-  /** The same, for a format whose encoding does not depend on the terminal's. */
-  boolean print(byte[] part) {
-    System.out.writeBytes(part);
-    return !System.out.checkError();
-  }
-
   /** A warning may quote an argument, and that may be a key that was given in error. */
   void warn(String text) {
     System.err.println(Redaction.apply(text));

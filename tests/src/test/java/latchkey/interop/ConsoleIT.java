@@ -19,15 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Gives {@code console.mjs} a lab, and plays the devices and the network when it asks. */
 class ConsoleIT {
-  private static final String ESTATE =
-      """
-      principals:
-        - {name: %s, kind: engineer, admin_rights: [read, revoke]}
-        - {name: sam, kind: engineer, groups: [noc], sso: {issuer: "%s", subject: sam}}
-      grants:
-        - {name: noc, principal_groups: [noc], device_groups: ["*"], role: read-only}
-      """;
-
   @TempDir Path dir;
 
   @Test
@@ -41,7 +32,13 @@ class ConsoleIT {
             new OpenIdProvider(dir, Certificates.write(dir.resolve("tls"), Daemon.HOST))) {
       provider.start();
       provider.awaitListening();
-      String estate = ESTATE.formatted(lab.file().engineers().get(1).name(), provider.issuer());
+      String estate = """
+      principals:
+        - {name: %s, kind: engineer, admin_rights: [read, revoke]}
+        - {name: sam, kind: engineer, groups: [noc], sso: {issuer: "%s", subject: sam}}
+      grants:
+        - {name: noc, principal_groups: [noc], device_groups: ["*"], role: read-only}
+      """.formatted(lab.file().engineers().get(1).name(), provider.issuer());
       run("apply", "--lab", labDir(), Files.writeString(dir.resolve("estate.yaml"), estate));
       provider.introduceTo(lab, labDir());
       browse(lab, fleet);

@@ -12,6 +12,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -106,7 +107,9 @@ class RightsAndReadsIT {
   @Test
   void everyCallGivesEachKindOfCallerItsDue() throws Exception {
     var callers = new Callers(lab.file(), dir.resolve("lab"));
-    assertThat(CallTable.paths()).containsExactlyInAnyOrderElementsOf(callers.paths());
+    var paths = new ArrayList<>(CallTable.paths());
+    new ConsoleEndpoints(false).all().forEach(it -> paths.add(it.path()));
+    assertThat(paths).containsExactlyInAnyOrderElementsOf(callers.paths());
 
     var softly = new SoftAssertions();
     for (Row row : CallTable.ROWS) {
