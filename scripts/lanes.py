@@ -51,7 +51,7 @@ NEEDS = {
     "RestoreIT": Need(8, 160),
     "JdkTlsIT": Need(8, 60),
     "InteropIT": Need(8, 60),
-    "ConsoleIT": Need(8, 90),
+    "ConsoleIT": Need(8, 100),
     "IdentityIT": Need(8, 60),
     "SshIT": Need(8, 60),
     "PlatformsIT": Need(8, 60),

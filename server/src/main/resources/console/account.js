@@ -1,7 +1,7 @@
 // The user's own sign-in, rights and logins.
 
 import { get } from "./api.js";
-import { div, fill, h, hint, mono, notice, table, utc } from "./dom.js";
+import { badge, div, fill, h, hint, mono, notice, table, utc } from "./dom.js";
 import { ownLogins } from "./logins.js";
 
 const SHOWN_ELSEWHERE = new Set(["name", "role", "principal_groups", "principals"]);
@@ -10,7 +10,11 @@ const SHOWN_ELSEWHERE = new Set(["name", "role", "principal_groups", "principals
 function terms(grant) {
   return Object.entries(grant)
     .filter(([name, value]) => !SHOWN_ELSEWHERE.has(name) && value?.length !== 0)
-    .map(([name, value]) => div("", `${name.replaceAll("_", " ")}: ${[value].flat().join(", ")}`));
+    .map(([name, value]) =>
+      name === "on_request"
+        ? div("", badge("only on request"), terms(value))
+        : div("prose", `${name.replaceAll("_", " ")}: ${[value].flat().join(", ")}`),
+    );
 }
 
 export function accountPage({ me }) {

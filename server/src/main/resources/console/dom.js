@@ -26,8 +26,8 @@ export function notice(tone, text) {
   return h("p", { className: `notice ${tone}`, role: tone === "bad" ? "alert" : "status" }, text);
 }
 
-const GOOD = new Set(["current", "live", "leader", "follower", "ok", "permit"]);
-const BAD = new Set(["stale", "unreachable", "unstoppable", "revoked", "locked", "deny"]);
+const GOOD = new Set(["current", "live", "leader", "follower", "ok", "approved"]);
+const BAD = new Set(["stale", "unreachable", "unstoppable", "revoked", "locked", "denied", "rule"]);
 
 export function badge(word) {
   const tone = GOOD.has(word) ? "good" : BAD.has(word) ? "bad" : "warn";

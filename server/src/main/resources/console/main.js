@@ -7,11 +7,13 @@ import { connectPage } from "./connect.js";
 import { badge, button, div, fill, h, notice, repeat, utc } from "./dom.js";
 import { loginsPage } from "./logins.js";
 import { regionsPage } from "./regions.js";
+import { requestsPage } from "./requests.js";
 import { Devices } from "./search.js";
 import { finishSignOn, signInPage } from "./sign-in.js";
 
 const PAGES = [
   { hash: "#connect", title: "Connect", build: connectPage },
+  { hash: "#requests", title: "Requests", build: requestsPage },
   { hash: "#logins", title: "Logins", build: loginsPage, right: "read" },
   { hash: "#regions", title: "Regions", build: regionsPage },
   { hash: "#audit", title: "Audit", build: auditPage, right: "read" },

@@ -5,6 +5,7 @@ import { get } from "./api.js";
 export class Devices {
   #entries = [];
   #loading;
+  #approvals = "";
 
   get count() {
     return this.#entries.length;
@@ -17,6 +18,12 @@ export class Devices {
       throw problem;
     });
     return this.#loading;
+  }
+
+  /** If the user's approved requests have changed, the next load reads the devices again. */
+  noteApprovals(ids) {
+    if (this.#approvals !== ids.join()) this.#loading = undefined;
+    this.#approvals = ids.join();
   }
 
   async #read() {

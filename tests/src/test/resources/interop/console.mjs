@@ -130,6 +130,7 @@ async function anEngineerLogsIn(page) {
   await picture(page, "connect");
   assert.deepEqual(await page.locator("nav a").allTextContents(), [
     "Connect",
+    "Requests",
     "Regions",
     "Account",
   ]);
@@ -174,7 +175,7 @@ async function aResponderRevokes(page, user) {
   await sees(page, "saved at index");
   await page.getByRole("cell", { name: "revoked" }).waitFor();
   await picture(page, "logins");
-  await ask("await revoked", user, ROUTER);
+  await ask("await answer", user, ROUTER, "show version", "no (revoked)");
 
   assert.equal(await ask("run", user, ROUTER, `show ${MARKUP}`), "no (revoked)");
   await ask("await record", MARKUP);
@@ -187,14 +188,42 @@ async function aResponderRevokes(page, user) {
   await picture(page, "audit");
 }
 
-async function signOnAndOut(page) {
+async function aRoleIsLentAndTakenBack(page, desk) {
+  await open(page, "Requests");
+  await page.getByLabel("Devices").fill(ROUTER);
+  await page.getByLabel("Duration").fill("5h");
+  await page.getByLabel("Reason").fill(`CHG-4711 ${MARKUP}`);
+  await press(page, "Request");
+  await sees(page, "Refused: nothing has changed");
+  await page.locator("[aria-busy]").waitFor({ state: "detached" });
+  await page.getByLabel("Duration").fill("2h");
+  await press(page, "Request");
+  await sees(page, "pending");
+  assert.equal(await page.getByRole("button", { name: "Approve" }).count(), 0);
+  await picture(page, "request");
+
+  await open(desk, "Requests");
+  await sees(desk, MARKUP);
+  await press(desk, "Approve");
+  await desk.getByRole("cell", { name: "approved" }).waitFor();
+  await picture(desk, "approval");
+  await open(page, "Connect");
+  const { user, token } = await mint(page, ROUTER);
+  assert.equal(await ask("log in", user, ROUTER, token), "yes");
+  assert.equal(await ask("run", user, ROUTER, "configure terminal"), "yes");
+  await press(desk, "End now");
+  await sees(desk, "You ended sam's request");
+  await ask("await answer", user, ROUTER, "configure terminal", "no (rule)");
+}
+
+async function signOnAndOut(page, desk) {
   await press(page, "Use single sign-on");
   await page.getByLabel("Subject").fill("sam");
   await page.keyboard.press("Enter");
   await open(page, "Account");
   await page.getByRole("cell", { name: "read-only" }).waitFor();
-  await open(page, "Connect");
-  await mint(page, ROUTER);
+  await picture(page, "grants");
+  await aRoleIsLentAndTakenBack(page, desk);
   await page.clock.setFixedTime(Date.now() + 3_600_000);
   await sees(page, "The token has expired");
   await press(page, "Sign out");
@@ -232,7 +261,7 @@ try {
   const user = await anEngineerLogsIn(page);
   await onlyTheConsoleCanUseTheCookie(page);
   await aResponderRevokes(desk, user);
-  await signOnAndOut(await visit());
+  await signOnAndOut(await visit(), desk);
   await bothWorkInsideACut(page, desk);
   assert.deepEqual(scriptErrors, []);
 } catch (failure) {

@@ -110,7 +110,10 @@ final class AuditCommand implements Callable<Integer> {
             Connection.await(
                 connection.client().audit(credential, query, next, AuditQuery.MAX_LIMIT));
         var text = new StringBuilder();
-if (csv && next == null) { Terminal.draw(AuditCsv.BYTE_ORDER_MARK); text.append(AuditCsv.header()); }
+        if (csv && next == null) {
+          Terminal.draw(AuditCsv.BYTE_ORDER_MARK);
+          text.append(AuditCsv.header());
+        }
         for (JsonNode record : page.records()) {
           if (csv) {
             text.append(AuditCsv.row(record));

@@ -32,13 +32,16 @@ class ConsoleIT {
             new OpenIdProvider(dir, Certificates.write(dir.resolve("tls"), Daemon.HOST))) {
       provider.start();
       provider.awaitListening();
-      String estate = """
+      String estate =
+          """
       principals:
         - {name: %s, kind: engineer, admin_rights: [read, revoke]}
         - {name: sam, kind: engineer, groups: [noc], sso: {issuer: "%s", subject: sam}}
       grants:
         - {name: noc, principal_groups: [noc], device_groups: ["*"], role: read-only}
-      """.formatted(lab.file().engineers().get(1).name(), provider.issuer());
+        - {name: night, principals: [sam], device_groups: ["*"], role: operator, on_request: {approvers: [%1$s], longest: 4h}}
+      """
+              .formatted(lab.file().engineers().get(1).name(), provider.issuer());
       run("apply", "--lab", labDir(), Files.writeString(dir.resolve("estate.yaml"), estate));
       provider.introduceTo(lab, labDir());
       browse(lab, fleet);
@@ -86,12 +89,12 @@ class ConsoleIT {
         lab.cut(words[1]);
         yield "";
       }
-      case "await revoked" -> {
+      case "await answer" -> {
         LabFile.Device device = fleet.device(words[2]);
         Patience.await(
             TestFleet.PATIENCE,
-            () -> fleet.run(words[1], device, "tty1", "show version").equals("no (revoked)"),
-            () -> "the login is not revoked");
+            () -> fleet.run(words[1], device, "tty1", words[3]).equals(words[4]),
+            () -> "the answer is not " + words[4]);
         yield "";
       }
       case "await record" -> {

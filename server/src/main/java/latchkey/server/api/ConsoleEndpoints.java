@@ -29,6 +29,7 @@ record ConsoleEndpoints(boolean hasSso) {
           "logins.js",
           "marks.js",
           "regions.js",
+          "requests.js",
           "audit.js");
 
   private static final Map<String, String> TYPES =
