@@ -22,7 +22,7 @@ It then waited in vain for a command with markup in the audit log. The wrong gue
 
 ## With the full estate
 
-On 4 CPUs that the lab shared, 45,000 devices took 4,963,480 bytes and 1,015 ms to load. Over 53 keys, the time from the input event to the next paint had a median of 17 ms and a maximum of 22 ms. That is one frame, so an index would gain nothing. The load is the real cost: 4 s at 10 Mbit/s, by arithmetic. Compression was not tried.
+On 4 CPUs that the lab shared, 45,000 devices took 4,963,480 bytes and 1,015 ms to load. Over 53 keys, the time from the input event to the next paint had a median of 17 ms and a maximum of 22 ms. Later runs had maxima of up to 31 ms, and loads of up to 1,553 ms. The median is one frame, so an index would gain nothing. The load is the real cost: 4 s at 10 Mbit/s, by arithmetic. Compression was not tried.
 
 At 375 pixels every page passed the check that nothing overflows, and the pictures still showed tables with their state and their buttons scrolled out of sight. Rows now become lists there.
 

@@ -60,3 +60,12 @@ export async function postOnce(path, fields) {
     return post(path, body).catch(() => Promise.reject(first));
   }
 }
+
+/** A change is saved a moment before this server shows it. Waits for that, but not for long. */
+export async function untilShown({ index }) {
+  for (let tries = 0; tries < 50; tries++) {
+    const status = await get("/v1/status").catch(() => null);
+    if (!status || status.mark_index >= index) return;
+    await new Promise((resume) => setTimeout(resume, 100));
+  }
+}

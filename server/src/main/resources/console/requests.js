@@ -1,6 +1,6 @@
 // Asking for a role for a time, and deciding what others ask for.
 
-import { get, postOnce } from "./api.js";
+import { get, postOnce, untilShown } from "./api.js";
 import {
   badge,
   div,
@@ -33,7 +33,7 @@ export function requestsPage({ me, devices }) {
   async function send(path, fields, done) {
     const request = { request_id: crypto.randomUUID(), ...fields };
     try {
-      await postOnce(path, request);
+      await untilShown(await postOnce(path, request));
       fill(outcome, notice("good", done));
     } catch (problem) {
       fill(

@@ -128,7 +128,7 @@ final class AuditCommand implements Callable<Integer> {
         next = output.print(text) ? page.next() : null;
       } while (next != null);
     }
-    if (!any && !output.isJson()) {
+    if (!any && !csv && !output.isJson()) {
       output.warn("No records found.");
     }
     for (AuditReply.Gap gap : gaps) {
