@@ -53,6 +53,7 @@ The main decisions are below. Entries whose names begin with `k` and a number, `
 
 ## People and policy
 
+- [The web console](the-web-console.md)
 - [Single sign-on](single-sign-on.md)
 - [Syncing engineers from LDAP](syncing-from-ldap.md)
 - [Change windows](change-windows.md)
@@ -65,6 +66,7 @@ The main decisions are below. Entries whose names begin with `k` and a number, `
 - [Where the audit log's second copy lives](audit-copies.md)
 - [Copying a server's bytes, not its records](audit-segments.md)
 - [Exporting the audit log](exporting-the-audit-log.md)
+- [Filtering the audit log, and CSV](audit-filters-and-csv.md)
 
 ## Testing
 
