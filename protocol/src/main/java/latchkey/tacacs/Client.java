@@ -29,7 +29,7 @@ public interface Client {
 
   CompletableFuture<AuthorizationReply> authorize(AuthorizationRequest request);
 
-  /** Whether the request is permitted by what was last known, which may be too old to act on. */
+  /** Whether nothing that is known speaks against the request. That is too little to act on. */
   boolean seemsGood(AuthorizationRequest request);
 
   /** The answer to an authorization whose decision would come too late. */

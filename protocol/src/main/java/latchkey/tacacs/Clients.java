@@ -1,6 +1,7 @@
 package latchkey.tacacs;
 
 import java.net.InetAddress;
+import latchkey.runtime.Pauses;
 import org.jspecify.annotations.Nullable;
 
 /** What a TACACS+ listener asks of its owner. Called on I/O threads, so nothing here may block. */
@@ -14,9 +15,9 @@ public interface Clients {
   /** Something was dropped. The text is ours, never the sender's. A sender can cause many calls. */
   void complain(InetAddress sender, String problem);
 
-  /** As {@link latchkey.runtime.Pauses#count}, if the owner decides again after a pause. */
-  default int pauses() {
-    return 0;
+  /** As {@link Pauses#read}, if the owner decides again after a pause. */
+  default Pauses.Reading pauses() {
+    return new Pauses.Reading(Worker.monotonicMs(), 0);
   }
 
   /** Whether the owner is in touch with its cluster, so that its decisions are on their way. */

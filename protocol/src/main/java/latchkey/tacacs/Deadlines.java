@@ -5,7 +5,6 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import latchkey.runtime.Pauses;
 
@@ -14,8 +13,9 @@ import latchkey.runtime.Pauses;
  * The thread looks here in each turn, so no other is woken to set or cancel a timer.
  *
  * <p>No try runs across the least or the usual patience of a device. The one exception is a request
- * that has waited through a pause of the process, and that would be permitted but for the lease
- * which lapsed meanwhile. It gets time for a new lease, and under that lease a whole try.
+ * that has waited while the process stood still, and that nothing known speaks against. It gets
+ * time for a new lease, and under that lease a whole try. Both count only while the process runs,
+ * so to such a request a server that hardly runs is like a dead one.
  */
 public final class Deadlines {
   /** No device gives up sooner. */
@@ -31,117 +31,91 @@ public final class Deadlines {
   private static final long TIME_FOR_A_LEASE_MS = 700;
 
   private static final long WAY_BACK_MS = 200;
-  private static final int LAST_TRY = Integer.MAX_VALUE;
 
-  /**
-   * @param dueUnderALeaseMs no sooner than {@code dueMs}
-   * @param pauses their count when the try began
-   */
-  private record Awaited<T>(
+  private record Request<T>(
       long arrivedMs,
-      long dueMs,
-      long dueUnderALeaseMs,
-      int pauses,
       CompletableFuture<T> decision,
       Supplier<T> otherwise,
       BooleanSupplier seemsGood) {
-    Awaited<T> underALease() {
-      return new Awaited<>(
-          arrivedMs, dueUnderALeaseMs, dueUnderALeaseMs, pauses, decision, otherwise, seemsGood);
-    }
-
     void settle() {
-      if (!decision.isDone()) {
-        decision.complete(otherwise.get());
-      }
+      decision.complete(otherwise.get());
     }
   }
 
-  private final IntSupplier pauses;
-  private final BooleanSupplier leased;
-  private final Queue<Awaited<?>> awaited =
-      new PriorityQueue<>(Comparator.comparingLong(Awaited::dueMs));
-  private int pausesSeen;
-  private boolean justWoke;
-  private long countedAtMs = Long.MIN_VALUE / 2;
-  private long wokeAtMs = Long.MIN_VALUE;
+  private record Try(Request<?> request, Pauses.Reading began, boolean isLast, long dueMs) {}
 
-  Deadlines(IntSupplier pauses, BooleanSupplier leased) {
+  private final Supplier<Pauses.Reading> pauses;
+  private final BooleanSupplier leased;
+  private final Queue<Try> tries = new PriorityQueue<>(Comparator.comparingLong(Try::dueMs));
+  private final Stops stops = new Stops();
+
+  Deadlines(Supplier<Pauses.Reading> pauses, BooleanSupplier leased) {
     this.leased = leased;
     this.pauses = pauses;
   }
 
-  /** The pauses are counted before the clock is read, so that none falls between unnoticed. */
+  /** The pauses are read before the clock, so that none falls between unnoticed. */
   <T> void add(
       Transport from,
       CompletableFuture<T> decision,
       Supplier<T> otherwise,
       BooleanSupplier seemsGood) {
-    int pausesBefore = pauses.getAsInt();
+    Pauses.Reading reading = pauses.get();
     long nowMs = from.monotonicMs();
-    note(pausesBefore, nowMs);
-    begin(nowMs - from.waitedMs(), nowMs, pausesBefore, decision, otherwise, seemsGood);
+    stops.note(reading, nowMs);
+    var request = new Request<>(nowMs - from.waitedMs(), decision, otherwise, seemsGood);
+    tries.add(new Try(request, reading, false, endWithinPatience(request, nowMs)));
   }
 
   /** Settles those that are due, and gives the time by which to call again. */
   long settle(long nowMs) {
-    if (!awaited.isEmpty() || nowMs - countedAtMs >= Pauses.ASK_EVERY_MS) {
-      note(pauses.getAsInt(), nowMs);
+    if (tries.isEmpty() && stops.isFresh(nowMs)) {
+      return Long.MAX_VALUE;
     }
-    for (Awaited<?> first = awaited.peek(); first != null; first = awaited.peek()) {
-      if (first.dueMs() > nowMs && !first.decision().isDone()) {
+    Pauses.Reading reading = pauses.get();
+    stops.note(reading, nowMs);
+    for (Try first = tries.peek(); first != null; first = tries.peek()) {
+      boolean isOpen = !first.request().decision().isDone();
+      if (isOpen && first.dueMs() > nowMs) {
         return Math.min(first.dueMs(), nowMs + Pauses.ASK_EVERY_MS);
       }
-      awaited.remove();
-      if (first.pauses() < pausesSeen) {
-        beginAgain(first, nowMs);
-      } else if (first.dueUnderALeaseMs() > first.dueMs() && leased.getAsBoolean()) {
-        awaited.add(first.underALease());
-      } else {
-        first.settle();
+      tries.remove();
+      if (isOpen) {
+        prolongOrSettle(first, reading, nowMs);
       }
     }
     return Long.MAX_VALUE;
   }
 
-  /**
-   * A pause may fall between the caller's clock and this count, so the next call dates it again.
-   */
-  private void note(int pausesNow, long nowMs) {
-    boolean woke = pausesNow != pausesSeen;
-    wokeAtMs = woke || justWoke ? nowMs : wokeAtMs;
-    justWoke = woke;
-    pausesSeen = pausesNow;
-    countedAtMs = nowMs;
-  }
-
-  private <T> void beginAgain(Awaited<T> held, long nowMs) {
-    begin(held.arrivedMs(), nowMs, LAST_TRY, held.decision(), held.otherwise(), held.seemsGood());
-  }
-
-  private <T> void begin(
-      long arrivedMs,
-      long nowMs,
-      int pausesNow,
-      CompletableFuture<T> decision,
-      Supplier<T> otherwise,
-      BooleanSupplier seemsGood) {
-    long dueMs = endWithinPatience(arrivedMs, nowMs);
-    long leasedMs = dueMs;
-    if (arrivedMs < wokeAtMs && seemsGood.getAsBoolean()) {
-      dueMs = Math.max(dueMs, nowMs + TIME_FOR_A_LEASE_MS);
-      leasedMs = nowMs + TRY_MS;
+  /** One that is prolonged comes up again before its device may give up, as a mark may come. */
+  private void prolongOrSettle(Try due, Pauses.Reading reading, long nowMs) {
+    Request<?> request = due.request();
+    long endMs = endWithinPatience(request, nowMs);
+    if (!due.isLast() && reading.pausedSince(due.began())) {
+      tries.add(new Try(request, reading, true, endMs));
+      return;
     }
-    awaited.add(
-        new Awaited<>(arrivedMs, dueMs, leasedMs, pausesNow, decision, otherwise, seemsGood));
+    long ranMs = reading.runningMs() - due.began().runningMs();
+    long owedMs = (leased.getAsBoolean() ? TRY_MS : TIME_FOR_A_LEASE_MS) - ranMs;
+    if (owedMs > 0
+        && stops.mayHoldUp(request.arrivedMs())
+        && !reading.isLongAfter(due.began())
+        && request.seemsGood().getAsBoolean()) {
+      tries.add(
+          new Try(
+              request, due.began(), due.isLast(), Math.clamp(endMs, nowMs + 1, nowMs + owedMs)));
+    } else {
+      request.settle();
+    }
   }
 
-  private static long endWithinPatience(long arrivedMs, long nowMs) {
-    long waitedMs = nowMs - arrivedMs;
+  private long endWithinPatience(Request<?> request, long nowMs) {
+    long waitedMs = nowMs - request.arrivedMs();
     long leftMs = (waitedMs < LEAST_PATIENCE_MS ? LEAST_PATIENCE_MS : USUAL_PATIENCE_MS) - waitedMs;
     if (leftMs <= 0) {
       return nowMs + TRY_MS;
     }
-    return nowMs + Math.min(TRY_MS, leftMs > WAY_BACK_MS ? leftMs - WAY_BACK_MS : leftMs / 2);
+    long usableMs = leftMs > WAY_BACK_MS ? leftMs - WAY_BACK_MS : leftMs / 2;
+    return nowMs + Math.clamp(usableMs - stops.nextMayLastMs(), 0, TRY_MS);
   }
 }

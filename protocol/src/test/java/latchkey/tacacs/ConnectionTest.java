@@ -172,6 +172,50 @@ class ConnectionTest {
     assertDeniedAfter(1800, never);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2300, 2800", "3500, 4800"})
+  void oneThatNoLongerSeemsGoodIsDeniedBeforeItsDeviceWouldRunIt(long pauseMs, long dueMs) {
+    device.seemsGood = true;
+    var never = new CompletableFuture<AuthorizationReply>();
+    device.decision = () -> never;
+    wire.feed(opening(SHOW, 1, true));
+    wire.pause(pauseMs);
+
+    wire.leased = true;
+    device.seemsGood = false;
+
+    assertDeniedAfter(dueMs - pauseMs, never);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100, 400, 1000, 2000})
+  void inBurstsOneThatSeemsGoodIsDeniedOnlyLongAfterItsDeviceHasMovedOn(long stopMs) {
+    device.seemsGood = true;
+    assertThat(deniedInBurstsAfterMs(stopMs)).isBetween(10_000L, 15_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100, 400, 700, 1000, 1600, 2000, 4000})
+  void inBurstsAnyOtherIsDeniedBeforeAStopCanOutlastItsDevice(long stopMs) {
+    assertThat(deniedInBurstsAfterMs(stopMs)).isLessThanOrEqualTo(2800);
+  }
+
+  private long deniedInBurstsAfterMs(long stopMs) {
+    var never = new CompletableFuture<AuthorizationReply>();
+    device.decision = () -> never;
+    wire.pause(stopMs);
+    wire.pass(3);
+    wire.pause(stopMs);
+    long sentMs = wire.monotonicMs();
+    wire.feed(opening(SHOW, 1, true)).pass(3);
+    for (int burst = 0; burst < 1000 && !never.isDone(); burst++) {
+      wire.pause(stopMs);
+      wire.pass(3);
+    }
+    assertThat(never).isCompletedWithValue(device.outOfTime());
+    return wire.monotonicMs() - sentMs;
+  }
+
   private void assertDeniedAfter(long ms, CompletableFuture<AuthorizationReply> decision) {
     wire.pass(ms - 1);
     assertThat(decision).isNotDone();

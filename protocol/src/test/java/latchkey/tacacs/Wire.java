@@ -6,6 +6,7 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import latchkey.runtime.Pauses;
 
 /** A connection with no socket and a clock that the test moves. */
 final class Wire implements Transport {
@@ -16,8 +17,8 @@ final class Wire implements Transport {
   boolean peerClosed;
   private final ByteBuffer unread = ByteBuffer.allocate(2 * Packet.MAX_BYTES);
   boolean leased;
-  private int pauses;
-  private final Deadlines deadlines = new Deadlines(() -> pauses, () -> leased);
+  private long stillMs;
+  private final Deadlines deadlines = new Deadlines(this::pauses, () -> leased);
   private long nowMs;
   private Header lastReply;
 
@@ -55,8 +56,12 @@ final class Wire implements Transport {
     return lastReply;
   }
 
+  private Pauses.Reading pauses() {
+    return new Pauses.Reading(nowMs - stillMs, stillMs);
+  }
+
   void pause(long ms) {
-    pauses++;
+    stillMs += ms;
     pass(ms);
   }
 

@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import latchkey.feed.Outlook;
 import latchkey.feed.View;
 import latchkey.model.ArgumentLists;
 import latchkey.model.Estate;
@@ -48,8 +50,7 @@ public final class Authorizer {
     this.cache = cache;
     naming = new Naming(core);
     counted = new CountedExecs(core, cache);
-    pauses = new Pauses(core.loop::monotonicMs);
-    core.loop.every(Pauses.ASK_EVERY_MS, pauses::count);
+    pauses = new Pauses(core.loop);
   }
 
   public CompletableFuture<Authorization> exec(Asker asker) {
@@ -63,8 +64,24 @@ public final class Authorizer {
     return authorize(asker, command, false);
   }
 
-  /** Whether the cache and the rules would permit this under a lease. It is no permit. */
+  /** Whether no rule, mark or lock that this server knows speaks against it. It is no permit. */
   public boolean seemsGood(Asker asker, @Nullable String command) {
+    return lacksOnlyALease(asker, command)
+        || (isUnmarked(asker.line())
+            && lookUp(asker.line()) instanceof Authorization.Permit(Rights rights)
+            && byRules(rights, command) instanceof Authorization.Permit);
+  }
+
+  /** A mark retires each standing name that it may hit, so one that still stands is newer. */
+  private boolean isUnmarked(Line line) {
+    Outlook outlook = core.mirror.outlook();
+    View view = core.view();
+    return Feature.LOGIN_NAMES.isOnAt(view.level())
+        && !outlook.concerns(line, view)
+        && (view.marks().newestOnLogins(line.user(), line.device()) == 0 || hasACurrentName(line));
+  }
+
+  private boolean lacksOnlyALease(Asker asker, @Nullable String command) {
     LineCache.Entry live = cache.get(asker.line(), core.loop.monotonicMs());
     return live != null
         && byRules(live.rights(core.view().estate(), asker, core.lease.timeMs()), command)
@@ -91,7 +108,7 @@ public final class Authorizer {
     Estate estate = core.foresight.estate();
     Rights rights = live == null ? null : live.rights(estate, asker, core.lease.timeAt(nowMs));
     if (live == null || rights == null) {
-      return later(asker, command, seemsGood(asker, command));
+      return later(asker, command, lacksOnlyALease(asker, command));
     }
     if (!oldWillDo && live.isOld(nowMs)) {
       // The read renews the entry or drops it.
@@ -105,25 +122,45 @@ public final class Authorizer {
     return completedFuture(audited(asker, command, byRules(rights, command)));
   }
 
-  /** Every time limit counts a pause, so a request that has run out in one is asked once more. */
   private CompletableFuture<Authorization> later(
       Asker asker, @Nullable String command, boolean cached) {
-    int pausesBefore = pauses.count();
     var id = counted.new ExecId();
     Supplier<CompletableFuture<Decided>> attempt =
         () ->
             cached
                 ? orFromTheCache(decide(asker, command, id), asker, command)
                 : decide(asker, command, id);
+    return pauses.watchDuring(despitePauses(attempt, () -> seemsGood(asker, command), null))
+        .exceptionally(failure -> new Decided(asker, denial(asker, Refused.reasonOf(failure))))
+        .thenApply(decided -> audited(decided.asker(), command, decided.answer()));
+  }
+
+  /**
+   * Every time limit counts a pause, so a request that has run out in one is asked once more. One
+   * that seems good is asked for as long as that keeps happening and its device may wait.
+   *
+   * @param firstFailure null for the first attempt
+   */
+  private CompletableFuture<Decided> despitePauses(
+      Supplier<CompletableFuture<Decided>> attempt,
+      BooleanSupplier seemsGood,
+      Pauses.@Nullable Reading firstFailure) {
+    Pauses.Reading before = pauses.read();
     return attempt
         .get()
         .exceptionallyCompose(
-            failure ->
-                Refused.reasonOf(failure).undecided() && pauses.count() != pausesBefore
-                    ? attempt.get()
-                    : failedFuture(failure))
-        .exceptionally(failure -> new Decided(asker, denial(asker, Refused.reasonOf(failure))))
-        .thenApply(decided -> audited(decided.asker(), command, decided.answer()));
+            failure -> {
+              Pauses.Reading now = pauses.read();
+              if (!Refused.reasonOf(failure).undecided() || !now.pausedSince(before)) {
+                return failedFuture(failure);
+              }
+              if (firstFailure == null) {
+                return despitePauses(attempt, seemsGood, now);
+              }
+              return seemsGood.getAsBoolean() && !now.isLongAfter(firstFailure)
+                  ? despitePauses(attempt, seemsGood, firstFailure)
+                  : failedFuture(failure);
+            });
   }
 
   /** A server that gets its CPU in bursts may have time for one round trip, but not for two. */

@@ -103,6 +103,39 @@ class PausedServerTest {
     assertThat(denial.await()).isNotEqualTo(PERMITTED);
   }
 
+  @InWorlds
+  void aServerThatRunsInBurstsDeniesNoGoodCommandForTheTimeThatItStoodStill(long seed) {
+    var world = World.threeRegions(seed);
+    Client west = world.region(WEST);
+    var process = west.server().process();
+
+    for (long stopMs : List.of(100L, 400L, 1000L, 2000L)) {
+      for (Client home : List.of(west, world.region(EAST))) {
+        Shell shell = home.logIn(MONITOR, ROUTER);
+        west.server().machine().setUnplugged(true); // No round trip fits in a burst.
+        world.runFor(ofSeconds(6));
+        var command = shell.runAt(west.server(), "show version");
+        for (long stillMs = 0; stillMs < 4000; stillMs += stopMs) {
+          world.scheduler().runFor(3);
+          process.pause();
+          world.scheduler().runFor(stopMs);
+          process.resume();
+        }
+        world.scheduler().runFor(3);
+        west.server().machine().setUnplugged(false);
+        for (int burst = 0; burst < 30; burst++) {
+          process.pause();
+          world.scheduler().runFor(100);
+          process.resume();
+          world.scheduler().runFor(10);
+        }
+
+        assertThat(command.await()).isEqualTo(PERMITTED);
+        world.runFor(ofSeconds(6));
+      }
+    }
+  }
+
   private static void pauseAfter(int steps, Client client, long pauseMs) {
     var process = client.server().process();
     process.interruptAfter(steps, process::pause);

@@ -36,8 +36,8 @@ abstract sealed class Inventory<D extends KnownDevice> {
     }
 
     @Override
-    public int pauses() {
-      return pauses.count();
+    public Pauses.Reading pauses() {
+      return pauses.read();
     }
 
     @Override
