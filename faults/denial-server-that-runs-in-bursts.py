@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A server runs for 3 ms in each 400 to 2,000, on a machine whose other CPUs are idle. It denies good commands, where a dead
+"""A server runs for 3 ms in each 400 to 2,000, on a machine whose other CPUs are idle. It must not deny good commands, where a dead
 server would send its devices on to the next (P11). With `--control` it is left alone. Found by a model tester.
 
 A server denies only when it nearly keeps up, and that pace depends on the machine. So if the fixed paces show nothing, the script searches for it."""
