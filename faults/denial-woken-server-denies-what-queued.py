@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
 """Good commands arrive all through a server's pause of 6 s, from devices that keep waiting. On waking it denies those that
-are about 3 or 5 s old as overloaded, before it has had time to ask anybody (P11)."""
+are about 3 or 5 s old as overloaded, before it has had time to ask anybody (P11).
+With `--uncached` the shells are on another region's devices, whose lines a server keeps for only 5 s."""
 
 import json
 import os
 import signal
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -22,7 +24,8 @@ def answer(shell):
 
 def scenario(lab):
     west, job = lab.server(0), next(lab.jobs())
-    devices = [lab.device(0, platform) for platform in ("ios", "nxos", "eos", "iosxr")]
+    home = 1 if "--uncached" in sys.argv else 0
+    devices = [lab.device(home, platform) for platform in ("ios", "nxos", "eos", "iosxr")]
     shells = [Shell(lab, west, job, devices[n % 4], port=f"tty{n}") for n in range(SHELLS)]
     process = json.loads((lab.dir / "control" / f"{west['id']}.pid.json").read_text())["number"]
     for _ in range(4):

@@ -130,7 +130,8 @@ public final class Authorizer {
             cached
                 ? orFromTheCache(decide(asker, command, id), asker, command)
                 : decide(asker, command, id);
-    return pauses.watchDuring(despitePauses(attempt, () -> seemsGood(asker, command), null))
+    return pauses
+        .watchDuring(despitePauses(attempt, () -> seemsGood(asker, command), null))
         .exceptionally(failure -> new Decided(asker, denial(asker, Refused.reasonOf(failure))))
         .thenApply(decided -> audited(decided.asker(), command, decided.answer()));
   }
