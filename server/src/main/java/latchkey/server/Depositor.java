@@ -40,7 +40,7 @@ final class Depositor {
   /** For another region's shard, which needs this server only if it has none of its own. */
   private static final long FROM_AFAR_MS = 15_000;
 
-  private static final long FIRST_FROM_AFAR_MS = 2000;
+  private static final long FIRST_FROM_AFAR_MS = 250;
 
   private static final long CROWDS_SPREAD_MS = 600_000;
 
@@ -108,8 +108,16 @@ final class Depositor {
     ask = core.loop.schedule(near ? ASK_MS : gapFromAfarMs(), this::askNow);
   }
 
+  /** The ways to a far shard should open soon after a first lease, or a heal. */
   private long gapFromAfarMs() {
-    return FROM_AFAR_MS + (core.oneOfACrowd ? core.around.random().nextLong(CROWDS_SPREAD_MS) : 0);
+    if (core.oneOfACrowd) {
+      return FROM_AFAR_MS + core.around.random().nextLong(CROWDS_SPREAD_MS);
+    }
+    return switch (core.lease.standing()) {
+      case CURRENT -> FROM_AFAR_MS;
+      case UNSURE -> FIRST_FROM_AFAR_MS;
+      case CUT, STALE -> ASK_MS;
+    };
   }
 
   /** Other servers, which are not cut off, can look after another region's shard. */
@@ -117,7 +125,7 @@ final class Depositor {
     askLater();
     // The first timer was set before the server knew of its crowd.
     boolean tooSoon = core.oneOfACrowd && !hasWaited;
-    hasWaited = true;
+    hasWaited = core.oneOfACrowd;
     isDue = near || (core.lease.standing() == Standing.CURRENT && !tooSoon);
     settle();
   }

@@ -117,6 +117,40 @@ class OneLinkDownTest {
   }
 
   @InWorlds
+  void norSoonAfterAFirstLeaseThatCameLate(long seed) {
+    World world = farApart(seed);
+    Shell shell = world.region(WEST).logIn(MONITOR, ROUTER);
+    var server = world.region(EAST).server();
+    world.network().cut(EAST.number(), WEST.number());
+    server.kill();
+    server.machine().setUnplugged(true);
+    server.start();
+    world.runFor(ofSeconds(3));
+
+    server.machine().setUnplugged(false);
+    world.runUntil(() -> server.broker().status().standing().serves());
+    world.runFor(ofSeconds(3));
+
+    assertEastServes(world, shell);
+  }
+
+  @InWorlds
+  void norSoonAfterTheRegionOfANewServerRegainsOneLink(long seed) {
+    World world = farApart(seed);
+    Shell shell = world.region(WEST).logIn(MONITOR, ROUTER);
+    world.cutOff(EAST);
+    world.runFor(ofSeconds(10));
+    world.region(EAST).server().restart();
+    world.runFor(ofSeconds(3));
+
+    world.heal();
+    world.network().cut(EAST.number(), WEST.number());
+    world.runFor(ofSeconds(7));
+
+    assertEastServes(world, shell);
+  }
+
+  @InWorlds
   void anIdleServerOfACrowdOpensNoTunnelAfterAHeal(long seed) {
     World world = farApart(seed);
     var crowded = world.region(WEST).server();
