@@ -68,7 +68,7 @@ public final class Authorizer {
   public boolean seemsGood(Asker asker, @Nullable String command) {
     return lacksOnlyALease(asker, command)
         || (isUnmarked(asker.line())
-            && lookUp(asker.line()) instanceof Authorization.Permit(Rights rights)
+            && lookUp(asker) instanceof Authorization.Permit(Rights rights)
             && byRules(rights, command) instanceof Authorization.Permit);
   }
 
