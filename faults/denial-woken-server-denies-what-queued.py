@@ -3,6 +3,7 @@
 are about 3 or 5 s old as overloaded, before it has had time to ask anybody (P11).
 With `--uncached` the shells are on another region's devices, whose lines a server keeps for only 5 s."""
 
+import collections
 import json
 import os
 import signal
@@ -39,6 +40,7 @@ def scenario(lab):
             finally:
                 os.kill(process, signal.SIGCONT)
         answers = [each.result() for each in asked]
+        print(dict(collections.Counter(answers)))
         need("most are permitted", answers.count("PASS") > COMMANDS // 2, True)
         check("good commands denied", answers.count("FAIL"), 0)
         time.sleep(2)
