@@ -18,12 +18,15 @@ So a server should not deny a command only because it had no time to ask.
 
 ## What was measured
 
-One run each, on four CPUs of a shared machine. Before is ab7a5eb9. The changes were measured only together, and `ConnectionTest` and `PausedServerTest` hold them on simulated clocks.
+One run each, on four CPUs of a shared machine. Other builds shared them in the runs before. Before is ab7a5eb9. The changes were measured only together, and `ConnectionTest` and `PausedServerTest` hold them on simulated clocks.
 
 | Script in `faults/` | Before | After |
 |---|---|---|
 | `denial-server-that-runs-in-bursts.py`: good commands denied | 36 of 400 in its fourth round, where it stops | None of 5,200 in 13 rounds. 1,373 were permitted, and the rest got no answer in 5 s |
-RESULTS
+| `denial-woken-server-denies-what-queued.py --uncached`: of 900 in each of four pauses | 0, 11, 27 and 34 denied | None. In an earlier run beside a test suite, under half were permitted in time, and its denials were not counted |
+| `revocation-server-in-bursts-denies-too-late.py`: late denials of 60, with stops of 400, 1,000 and 1,600 ms | 0, 57 and 60 | 1, 58 and 0. Beside a test suite, 0, 9 and 37 |
+
+**So the last script still fails.** That was not traced. A whole round was late, so we suspect cold code or a collection that needs several bursts.
 
 ## Not built
 
