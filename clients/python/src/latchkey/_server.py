@@ -1,0 +1,122 @@
+"""HTTPS to one server."""
+
+import http.client
+import json
+import os
+import ssl
+import time
+from typing import Any
+from urllib.parse import urlsplit
+
+from ._errors import ConfigurationError, NoAnswer, Refused, TurnedAway
+
+Json = dict[str, Any]
+
+_CONNECT_S = 2.0
+_SILENT_FOR_S = 30.0
+_MAX_REPLY_BYTES = 65536
+_REPLY_FIELDS = {
+    "/v1/sign-ins": ("credential",),
+    "/v1/status": ("region",),
+    "/v1/tokens": ("token", "id", "user", "expires_at"),
+}
+
+
+class Server:
+    """Keeps its connections open. Safe for any thread, and across a fork."""
+
+    def __init__(self, url: str, tls: ssl.SSLContext) -> None:
+        self.url = url
+        self.region: str | None = None
+        self._address = _address(url)
+        self._tls = tls
+        self._silent_until = 0.0
+        self._idle: dict[int, list[http.client.HTTPSConnection]] = {}
+
+    @property
+    def is_silent(self) -> bool:
+        return time.monotonic() < self._silent_until
+
+    def call(
+        self, path: str, timeout_s: float, body: Json | None = None, credential: str | None = None
+    ) -> Json:
+        """A request may be sent twice, which at worst leaves a token that nobody has seen."""
+        headers = {"Content-Type": "application/json"}
+        if credential:
+            headers["Authorization"] = f"Bearer {credential}"
+        content = None if body is None else json.dumps(body).encode()
+        while True:
+            kept = self._take_idle()
+            connection = kept or self._connect(min(timeout_s, _CONNECT_S))
+            try:
+                connection.sock.settimeout(timeout_s)
+                connection.request("POST" if content else "GET", path, content, headers)
+                response = connection.getresponse()
+                reply = response.read(_MAX_REPLY_BYTES)
+            except (OSError, http.client.HTTPException) as error:
+                connection.close()
+                self.close()
+                if kept and not isinstance(error, TimeoutError):
+                    continue  # The server closed it while it was idle.
+                raise self._silence(error) from None
+            if response.isclosed() and not response.will_close:
+                self._idle.setdefault(os.getpid(), []).append(connection)
+            else:
+                connection.close()
+            self._silent_until = 0.0
+            return self._read(response, reply, _REPLY_FIELDS[path])
+
+    def close(self) -> None:
+        while connection := self._take_idle():
+            connection.close()
+
+    def _take_idle(self) -> http.client.HTTPSConnection | None:
+        """Only this process's: two that shared a TLS stream would corrupt it."""
+        try:
+            return self._idle[os.getpid()].pop()
+        except LookupError:
+            return None
+
+    def _connect(self, timeout_s: float) -> http.client.HTTPSConnection:
+        host, port = self._address
+        connection = http.client.HTTPSConnection(host, port, timeout=timeout_s, context=self._tls)
+        try:
+            connection.connect()
+        except OSError as error:
+            connection.close()
+            if isinstance(error, (ConnectionResetError, ssl.SSLEOFError, ssl.SSLZeroReturnError)):
+                raise TurnedAway(f"{self.url} turned the connection away") from None
+            raise self._silence(error) from None
+        return connection
+
+    def _silence(self, error: Exception) -> NoAnswer:
+        self._silent_until = time.monotonic() + _SILENT_FOR_S
+        # The HTTP parser's messages quote the reply, which may hold a token.
+        reason = error if isinstance(error, OSError) else type(error).__name__
+        return NoAnswer(f"no answer from {self.url}: {reason}")
+
+    def _read(
+        self, response: http.client.HTTPResponse, content: bytes, fields: tuple[str, ...]
+    ) -> Json:
+        try:
+            reply = json.loads(content)
+        except (ValueError, RecursionError):
+            reply = None
+        if isinstance(reply, dict):
+            if response.status == 200:
+                if all(isinstance(reply.get(field), str) for field in fields):
+                    return reply
+            elif reply.get("status") == response.status and isinstance(reply.get("code"), str):
+                wait = response.getheader("Retry-After", "")[:9]
+                raise Refused(reply, int(wait) if wait.isdecimal() else 0)
+        raise NoAnswer(f"the reply of {self.url} is not this API's (HTTP {response.status})")
+
+
+def _address(url: str) -> tuple[str, int]:
+    try:
+        parts = urlsplit(url)
+        if parts.scheme == "https" and parts.hostname:
+            return parts.hostname, parts.port or 443
+    except ValueError:
+        pass
+    raise ConfigurationError(f"a server is written https://HOST:PORT, not {url}")
