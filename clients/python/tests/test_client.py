@@ -1,0 +1,119 @@
+"""The client against stand-ins for the API, over real TLS on loopback. It needs openssl."""
+
+import json
+import os
+import ssl
+import subprocess
+import sys
+import tempfile
+import threading
+import unittest
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
+from unittest.mock import patch
+
+from latchkey import Client, ConfigurationError, NoAnswer, Refused
+
+MINTED = {"token": "a-secret", "id": "1", "user": "job+tag", "expires_at": "2030-01-01T00:00:00Z"}
+NO_WEST = {"status": 503, "code": "no_store", "device_region": "west"}
+
+
+class ClientTest(unittest.TestCase):
+    def setUp(self) -> None:
+        folder = tempfile.TemporaryDirectory()
+        self.addCleanup(folder.cleanup)
+        self.home = Path(folder.name)
+        certify = (
+            "openssl req -x509 -newkey ed25519 -nodes -keyout key.pem -out ca.pem -subj /CN=test"
+            " -addext subjectAltName=IP:127.0.0.1"
+        )
+        subprocess.run(certify.split(), cwd=self.home, check=True, capture_output=True)
+        variables = {
+            "LATCHKEY_HOME": folder.name,
+            "LATCHKEY_CA": str(self.home / "ca.pem"),
+            "LATCHKEY_KEY": "a-key",
+            "LATCHKEY_SERVERS": "",
+        }
+        environment = patch.dict(os.environ, variables)
+        environment.start()
+        self.addCleanup(environment.stop)
+        self.sign_ins = 0
+        self.mints: list[str] = []
+
+    def serve(self, region: str, *replies: dict[str, Any]) -> str:
+        """Returns the URL of a server that gives these replies to its mints."""
+        left = list(replies)
+        test = self
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                self.answer({"region": region})
+
+            def do_POST(self) -> None:
+                body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                if "key" in body:
+                    test.sign_ins += 1
+                    self.answer({"credential": f"credential-{test.sign_ins}"})
+                else:
+                    test.mints.append(f"{region} stands in" if "stand_in" in body else region)
+                    self.answer(left.pop(0))
+
+            def answer(self, reply: dict[str, Any]) -> None:
+                content = json.dumps(reply).encode()
+                self.send_response_only(reply.get("status", 200))
+                self.send_header("Content-Length", str(len(content)))
+                if reply.get("code") in ("throttled", "overloaded"):
+                    self.send_header("Retry-After", "2")
+                self.end_headers()
+                self.wfile.write(content)
+
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.load_cert_chain(self.home / "ca.pem", self.home / "key.pem")
+        server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        server.socket = tls.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        return f"https://127.0.0.1:{server.server_port}"
+
+    def test_processes_that_start_together_share_one_sealed_sign_in(self) -> None:
+        url = self.serve("west", *[MINTED] * 4)
+        script = f"import latchkey; latchkey.Client('{url}').token('core')"
+        workers = [subprocess.Popen([sys.executable, "-c", script]) for _ in range(4)]
+        self.assertEqual([worker.wait() for worker in workers], [0] * 4)
+        self.assertEqual(self.sign_ins, 1)
+        self.assertNotIn(b"credential", next(self.home.glob("*.sign-in")).read_bytes())
+
+    def test_a_dead_sign_in_is_replaced(self) -> None:
+        minted = Client(self.serve("west", {"status": 401, "code": "revoked"}, MINTED)).token("a")
+        self.assertEqual((minted.user, minted.token, self.sign_ins), ("job+tag", "a-secret", 2))
+        self.assertNotIn("a-secret", repr(minted))
+
+    def test_only_a_cut_servers_refusal_gets_a_second_opinion(self) -> None:
+        no_role = {"status": 403, "code": "no_role"}
+        west = self.serve("west", {**no_role, "cut": True})
+        with self.assertRaisesRegex(Refused, "no_role"):
+            Client([west, self.serve("east", no_role), self.serve("central")]).token("core")
+        self.assertEqual(self.mints, ["west", "east"])
+
+    def test_a_stand_in_is_asked_for_after_the_devices_own_region(self) -> None:
+        west = self.serve("west", {"status": 503, "code": "no_store"})
+        Client([self.serve("east", NO_WEST, MINTED), west]).token("core")
+        self.assertEqual(self.mints, ["east", "west", "east stands in"])
+
+    def test_a_busy_region_is_waited_for_and_gets_no_stand_in(self) -> None:
+        west = self.serve("west", {"status": 503, "code": "overloaded"}, MINTED)
+        with patch("time.sleep") as sleep:
+            Client([self.serve("east", NO_WEST, NO_WEST), west]).token("core")
+        self.assertGreaterEqual(sleep.call_args.args[0], 2)
+        self.assertEqual(self.mints, ["east", "west", "east", "west"])
+
+    def test_a_foreign_reply_is_no_answer(self) -> None:
+        with self.assertRaisesRegex(NoAnswer, "not this API's"):
+            Client(self.serve("west", {"token": 7})).token("core")
+
+    def test_a_missing_or_damaged_sign_in_is_named(self) -> None:
+        self.assertRaisesRegex(ConfigurationError, "not signed in", Client)
+        (self.home / "sign-in.json").write_text("{")
+        self.assertRaisesRegex(ConfigurationError, "damaged", Client)
