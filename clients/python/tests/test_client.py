@@ -2,18 +2,20 @@
 
 import json
 import os
+import random
 import ssl
 import subprocess
 import sys
 import tempfile
 import threading
 import unittest
+from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
-from latchkey import Client, ConfigurationError, NoAnswer, Refused
+from latchkey import Client, ConfigurationError, LatchkeyError, NoAnswer, Refused
 
 MINTED = {"token": "a-secret", "id": "1", "user": "job+tag", "expires_at": "2030-01-01T00:00:00Z"}
 NO_WEST = {"status": 503, "code": "no_store", "device_region": "west"}
@@ -77,13 +79,56 @@ class ClientTest(unittest.TestCase):
         self.addCleanup(server.shutdown)
         return f"https://127.0.0.1:{server.server_port}"
 
-    def test_processes_that_start_together_share_one_sealed_sign_in(self) -> None:
+    def test_processes_that_start_together_share_one_private_sign_in(self) -> None:
         url = self.serve("west", *[MINTED] * 4)
         script = f"import latchkey; latchkey.Client('{url}').token('core')"
         workers = [subprocess.Popen([sys.executable, "-c", script]) for _ in range(4)]
         self.assertEqual([worker.wait() for worker in workers], [0] * 4)
         self.assertEqual(self.sign_ins, 1)
-        self.assertNotIn(b"credential", next(self.home.glob("*.sign-in")).read_bytes())
+        self.assertEqual(next(self.home.glob("*.sign-in")).stat().st_mode & 0o777, 0o600)
+
+    def test_a_file_that_others_can_read_is_neither_used_nor_written(self) -> None:
+        url = self.serve("west", MINTED, MINTED)
+        Client(url).token("core")
+        kept = next(self.home.glob("*.sign-in"))
+        kept.chmod(0o644)
+        Client(url).token("core")
+        self.assertEqual((self.sign_ins, kept.read_text()), (2, "credential-1\n"))
+
+    def test_a_link_is_not_followed(self) -> None:
+        url = self.serve("west", MINTED, MINTED)
+        Client(url).token("core")
+        kept = next(self.home.glob("*.sign-in"))
+        kept.unlink()
+        kept.symlink_to(self.home / "elsewhere")
+        Client(url).token("core")
+        self.assertFalse((self.home / "elsewhere").exists())
+
+    def test_a_damaged_file_is_replaced(self) -> None:
+        url = self.serve("west", *[MINTED] * 4)
+        Client(url).token("core")
+        kept = next(self.home.glob("*.sign-in"))
+        for number, damage in enumerate([b"creden", b"\xff\r\n", b"x" * 9000], 2):
+            kept.write_bytes(damage)
+            Client(url).token("core")
+            self.assertEqual(kept.read_text(), f"credential-{number}\n")
+
+    def test_any_reply_gives_a_token_or_an_error_of_the_package(self) -> None:
+        chance = random.Random(1)
+        odd: list[Any] = [None, True, 7, -1.5, "", "a\nb", "west", [], [1], {}, {"a": 1}]
+        fields = [*MINTED, "code", "detail", "cut", "device_region", "stand_in"]
+        shapes: list[dict[str, Any]] = [MINTED, NO_WEST, {"status": 403, "code": "no_role"}]
+        replies = [
+            {**chance.choice(shapes), chance.choice(fields): chance.choice(odd)} for _ in range(600)
+        ]
+        client = Client(self.serve("east", *replies))
+        for _ in range(200):
+            with suppress(LatchkeyError):
+                self.assertIsInstance(client.token("core").token, str)
+
+    def test_a_bad_address_is_named(self) -> None:
+        for url in ["http://localhost", "https://", "https://localhost:x", "https://a b", "https://a..b"]:
+            self.assertRaisesRegex(ConfigurationError, "https://HOST:PORT", Client, [url])
 
     def test_a_dead_sign_in_is_replaced(self) -> None:
         minted = Client(self.serve("west", {"status": 401, "code": "revoked"}, MINTED)).token("a")

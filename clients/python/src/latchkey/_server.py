@@ -3,6 +3,7 @@
 import http.client
 import json
 import os
+import re
 import ssl
 import time
 from typing import Any
@@ -104,7 +105,7 @@ class Server:
             reply = None
         if isinstance(reply, dict):
             if response.status == 200:
-                if all(isinstance(reply.get(field), str) for field in fields):
+                if all(is_word(reply.get(field)) for field in fields):
                     return reply
             elif reply.get("status") == response.status and isinstance(reply.get("code"), str):
                 wait = response.getheader("Retry-After", "")[:9]
@@ -112,11 +113,16 @@ class Server:
         raise NoAnswer(f"the reply of {self.url} is not this API's (HTTP {response.status})")
 
 
+def is_word(value: object) -> bool:
+    """Whether it may stand in a header. The HTTP library would quote any other in its error."""
+    return isinstance(value, str) and re.fullmatch("[!-~]+", value) is not None
+
+
 def _address(url: str) -> tuple[str, int]:
     try:
         parts = urlsplit(url)
-        if parts.scheme == "https" and parts.hostname:
-            return parts.hostname, parts.port or 443
+        if parts.scheme == "https" and parts.hostname and is_word(url):
+            return parts.hostname.encode("idna").decode(), parts.port or 443
     except ValueError:
         pass
     raise ConfigurationError(f"a server is written https://HOST:PORT, not {url}")

@@ -1,7 +1,6 @@
 """Sign-ins on disk: the one of `latchkey login`, and the one that a job's processes share."""
 
 import hashlib
-import hmac
 import json
 import os
 import sys
@@ -12,6 +11,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from ._errors import ConfigurationError
+from ._server import is_word
 
 if sys.platform == "win32":
     import msvcrt
@@ -20,15 +20,26 @@ if sys.platform == "win32":
         file.seek(0)
         msvcrt.locking(file.fileno(), msvcrt.LK_LOCK if held else msvcrt.LK_UNLCK, 1)
 
+    def _open_private(path: str, flags: int) -> int:
+        """The file inherits its folder's rights, which in a user's profile are private."""
+        return os.open(path, flags | os.O_CREAT)
+
 else:
     import fcntl
 
     def _set_lock(file: BinaryIO, held: bool) -> None:
         fcntl.flock(file, fcntl.LOCK_EX if held else fcntl.LOCK_UN)
 
+    def _open_private(path: str, flags: int) -> int:
+        descriptor = os.open(path, flags | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+        status = os.fstat(descriptor)
+        if status.st_uid != os.geteuid() or status.st_mode & 0o077:
+            os.close(descriptor)
+            raise PermissionError(f"{path} is not private")
+        return descriptor
+
 
 _MAX_KEPT_BYTES = 4096
-_TAG_BYTES = 32
 
 
 def _folder() -> Path:
@@ -63,7 +74,7 @@ class SavedSignIn:
                 "servers": list(servers),
                 "ca": str(ca),
                 "sign_in": {"credential": str(credential)},
-            } if credential.isascii() and credential.isprintable():
+            } if is_word(credential):
                 return SavedSignIn([str(url) for url in servers], ca, credential)
         raise ConfigurationError(f"{path} is damaged or from another release. Sign in again.")
 
@@ -71,7 +82,7 @@ class SavedSignIn:
 class KeptSignIn:
     """A job's sign-in, shared so that all its processes get the same login names.
 
-    The file is sealed with the job's key, and so is of no use to anyone who lacks that.
+    It goes only to a file that its owner alone can read. Failing that, it stays in memory.
     """
 
     def __init__(self, key: str, sign_in: Callable[[str], str]) -> None:
@@ -86,44 +97,33 @@ class KeptSignIn:
         found = None
         try:
             with self._locked_file() as file:
-                kept = self._unseal(file.read(_MAX_KEPT_BYTES))
-                found = kept if kept and kept != refused else self._sign_in(self._key)
-                if found != kept:
+                found = self._kept_in(file)
+                if not found or found == refused:
+                    found = self._sign_in(self._key)
                     file.seek(0)
-                    file.write(self._seal(found))
                     file.truncate()
+                    file.write(f"{found}\n".encode())
         except OSError:
             # Jobs often run with no home that they may write to.
             found = found or self._sign_in(self._key)
         self._held = found
         return found
 
+    @staticmethod
+    def _kept_in(file: BinaryIO) -> str | None:
+        """Without its newline it was not written in full."""
+        kept, newline, _ = file.read(_MAX_KEPT_BYTES).decode("latin-1").partition("\n")
+        return kept if newline and is_word(kept) else None
+
     @contextmanager
     def _locked_file(self) -> Iterator[BinaryIO]:
         _folder().mkdir(0o700, parents=True, exist_ok=True)
-        path = _folder() / f"python-{self._mac(b'name', b'')[:8].hex()}.sign-in"
-        path.touch(0o600)
-        with path.open("r+b", buffering=0) as file:
+        name = hashlib.sha256(f"file of {self._key!a}".encode()).hexdigest()[:16]
+        path = str(_folder() / f"python-{name}.sign-in")
+        with open(path, "r+b", buffering=0, opener=_open_private) as file:
             _set_lock(file, True)
             try:
                 yield file
             finally:
                 # Closing would not release it while a forked child has the file open.
                 _set_lock(file, False)
-
-    def _seal(self, credential: str) -> bytes:
-        """The standard library has no cipher, so this is SIV over HMAC-SHA256 and SHAKE256."""
-        tag = self._mac(b"tag", credential.encode())
-        return tag + self._mask(tag, credential.encode())
-
-    def _unseal(self, sealed: bytes) -> str | None:
-        tag = sealed[:_TAG_BYTES]
-        plain = self._mask(tag, sealed[_TAG_BYTES:])
-        return plain.decode() if hmac.compare_digest(tag, self._mac(b"tag", plain)) else None
-
-    def _mask(self, tag: bytes, data: bytes) -> bytes:
-        stream = hashlib.shake_256(self._mac(b"mask", tag)).digest(len(data))
-        return bytes(a ^ b for a, b in zip(data, stream))
-
-    def _mac(self, purpose: bytes, data: bytes) -> bytes:
-        return hmac.digest(f"kept sign-in {self._key}".encode(), purpose + b" " + data, "sha256")

@@ -8,7 +8,6 @@ import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import latchkey.cli.Launcher;
 import latchkey.cli.Launcher.Result;
 import latchkey.config.LabFile;
@@ -37,6 +36,7 @@ class SshIT {
   private static Lab lab;
 
   @TempDir Path home;
+  private Workstation station;
   private Sshd device;
 
   @BeforeAll
@@ -69,9 +69,8 @@ class SshIT {
             home.resolve("radius.conf"),
             "%s %s 10 %s\n".formatted(server().radius(), DEVICE_SECRET, DEVICE_ADDRESS));
     device = new Sshd(home.resolve("device"), USER, "pam_radius_auth.so conf=" + servers);
-    Files.writeString(
-        Files.createDirectory(home.resolve(".ssh")).resolve("known_hosts"),
-        device.knownHostsLine());
+    station = new Workstation(home, lab.file(), lab.file().jobs().getFirst());
+    station.trust(device.knownHostsLine());
     Files.writeString(
         home.resolve("ssh_config"),
         """
@@ -112,7 +111,7 @@ class SshIT {
 
   @Test
   void theTokenIsInNoCommandLineEnvironmentOrFileWhileSshRuns() throws Exception {
-    Process latchkey = shell(SSH + "switch -- 'show clock; read -r _'").start();
+    Process latchkey = station.shell(SSH + "switch -- 'show clock; read -r _'").start();
     readUntil(latchkey.inputReader(), "the clock");
     String token = device.passwords().getFirst();
 
@@ -136,7 +135,7 @@ class SshIT {
       Files.writeString(home.resolve(".ssh/known_hosts"), jump.knownHostsLine());
       String ssh =
           SSH + "-o ProxyJump=" + USER + "@127.0.0.1:" + jump.port() + " switch -- show clock";
-      Process terminal = shell("script --quiet --return --command '" + ssh + "' /dev/null").start();
+      Process terminal = station.shell("script --quiet --return --command '" + ssh + "' /dev/null").start();
 
       String screen = answer(terminal, "Password: ", "the jump host's own");
       screen += answer(terminal, "[fingerprint])? ", "yes");
@@ -190,10 +189,10 @@ class SshIT {
     Tool.CURL.require();
     Tool.JQ.require();
 
-    String token = run("examples/curl/token.sh switch").output().strip();
+    String token = run("$CHECKOUT/examples/curl/token.sh switch").output().strip();
 
     assertThat(sshWithPassword(token)).isEqualTo(new Result(0, "the version of job-0\n"));
-    Result refused = run("examples/curl/token.sh nowhere");
+    Result refused = run("$CHECKOUT/examples/curl/token.sh nowhere");
     assertThat(refused.status()).isNotZero();
     assertThat(refused.output()).contains("no such device");
   }
@@ -205,7 +204,7 @@ class SshIT {
 
     Result result =
         run(
-            "ansible-playbook -v -i switch, -u %s --ssh-common-args=\"-F $HOME/ssh_config\" $PWD/examples/ansible/playbook.yaml"
+            "ansible-playbook -v -i switch, -u %s --ssh-common-args=\"-F $HOME/ssh_config\" $CHECKOUT/examples/ansible/playbook.yaml"
                 .formatted(USER));
 
     assertThat(result.output()).contains("the version of job-0", "the clock of job-0");
@@ -215,10 +214,11 @@ class SshIT {
   @Test
   void theNetmikoExampleRunsACommand() throws Exception {
     Tool.NETMIKO.require();
+    station.installPythonClient();
 
     Result result =
         run(
-            "/usr/bin/python3 examples/netmiko/show.py switch 'show version' --type linux --host 127.0.0.1 --port "
+            "python $CHECKOUT/examples/netmiko/show.py switch 'show version' --type linux --host 127.0.0.1 --port "
                 + device.port());
 
     assertThat(result.output()).contains("the version of job-0");
@@ -241,26 +241,7 @@ class SshIT {
   }
 
   private Result run(String line) throws Exception {
-    Process process = shell(line).start();
-    process.getOutputStream().close();
-    return Launcher.resultOf(process);
-  }
-
-  /** As the job, in a session of its own, so that ssh cannot find the terminal of the build. */
-  private ProcessBuilder shell(String line) {
-    var builder = new ProcessBuilder("setsid", "--wait", "sh", "-c", line);
-    builder.environment().clear();
-    builder
-        .environment()
-        .putAll(
-            Map.of(
-                "PATH", home + ":/usr/bin:/bin",
-                "HOME", home.toString(),
-                "LANG", "C.UTF-8",
-                "LATCHKEY_SERVERS", server().api(),
-                "LATCHKEY_CA", lab.file().ca(),
-                "LATCHKEY_KEY", lab.file().jobs().getFirst().key()));
-    return builder.redirectErrorStream(true);
+    return station.run(line);
   }
 
   /** Returns the screen up to the prompt. */
