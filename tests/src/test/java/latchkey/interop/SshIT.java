@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.List;
 import latchkey.cli.Launcher;
 import latchkey.cli.Launcher.Result;
-import latchkey.config.LabFile;
 import latchkey.lab.AuditLog;
 import latchkey.lab.Lab;
 import latchkey.lab.LabOptions;
@@ -28,12 +27,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SshIT {
   private static final String USER = "job-0";
-  private static final String DEVICE_ADDRESS = "127.250.0.1";
-  private static final String DEVICE_SECRET = "shared-with-the-switch";
   private static final String SSH = "latchkey ssh -F $HOME/ssh_config ";
 
   @TempDir static Path labDir;
   private static Lab lab;
+  private static LinuxHosts linux;
 
   @TempDir Path home;
   private Workstation station;
@@ -42,14 +40,7 @@ class SshIT {
   @BeforeAll
   static void start() throws Exception {
     lab = Lab.up(labDir, new LabOptions().brief().servers(1));
-    Path inventory =
-        Files.writeString(
-            labDir.resolve("switch.csv"),
-            "name,address,platform,region,secret,require_message_authenticator\n"
-                + "switch,%s,linux-radius,west,%s,false\n"
-                    .formatted(DEVICE_ADDRESS, DEVICE_SECRET));
-    assertThat(Launcher.run(labDir, "apply", "--lab", labDir, inventory).output())
-        .contains("Saved");
+    linux = LinuxHosts.add(labDir, lab.file(), List.of("switch"));
     // This retires the job's plain name, which is the only one that the sshd has an account for.
     assertThat(Launcher.run(labDir, "revoke", USER, "--lab", labDir).status()).isZero();
   }
@@ -61,16 +52,8 @@ class SshIT {
 
   @BeforeEach
   void startDevice() throws Exception {
-    Tool.SSHD.require();
-    Tool.PAM_RADIUS.require();
-    Tool.UNSHARE.require();
-    Path servers =
-        Files.writeString(
-            home.resolve("radius.conf"),
-            "%s %s 10 %s\n".formatted(server().radius(), DEVICE_SECRET, DEVICE_ADDRESS));
-    device = new Sshd(home.resolve("device"), USER, "pam_radius_auth.so conf=" + servers);
     station = new Workstation(home, lab.file(), lab.file().jobs().getFirst());
-    station.trust(device.knownHostsLine());
+    device = linux.start("switch", station);
     Files.writeString(
         home.resolve("ssh_config"),
         """
@@ -198,20 +181,6 @@ class SshIT {
   }
 
   @Test
-  void theAnsibleExampleUsesOneTokenForEachConnection() throws Exception {
-    Tool.ANSIBLE.require();
-    Tool.SSHPASS.require();
-
-    Result result =
-        run(
-            "ansible-playbook -v -i switch, -u %s --ssh-common-args=\"-F $HOME/ssh_config\" $CHECKOUT/examples/ansible/playbook.yaml"
-                .formatted(USER));
-
-    assertThat(result.output()).contains("the version of job-0", "the clock of job-0");
-    assertThat(device.passwords()).hasSize(2).doesNotHaveDuplicates();
-  }
-
-  @Test
   void theNetmikoExampleRunsACommand() throws Exception {
     Tool.NETMIKO.require();
     station.installPythonClient();
@@ -225,12 +194,8 @@ class SshIT {
     assertThat(device.passwords()).hasSize(1);
   }
 
-  private static LabFile.Server server() {
-    return lab.file().region("west").servers().getFirst();
-  }
-
   private static AuditLog audit() {
-    return AuditLog.of(server());
+    return AuditLog.of(linux.server());
   }
 
   private Result sshWithPassword(String password) throws Exception {

@@ -108,6 +108,7 @@ final class Sshd implements AutoCloseable {
         UsePAM yes
         PubkeyAuthentication no
         PrintLastLog no
+        Subsystem sftp internal-sftp
         """
             .formatted(port, key));
   }

@@ -1,0 +1,7 @@
+namespace: latchkey
+name: tokens
+version: 0.5.0
+readme: README.md
+authors: [The Latchkey project]
+description: Connections that log in with a new Latchkey token each time
+tags: [networking, security]
