@@ -11,7 +11,7 @@ is_password_prompt() {
     grep -Eiq "^([^ ]+@[^ ]+'s|\([^ ]+@[^ ]+\)( +[^ ]+'s)?) +password( for [^ ]+)?: *\$"
 }
 
-if [ "$PPID" = "$LATCHKEY_SSH_PID" ] && is_password_prompt "$1"; then
+if [ "$PPID" = "$LATCHKEY_SSH_PID" ] && [ -p "$folder/token" ] && is_password_prompt "$1"; then
   if mkdir "$folder/asked" 2>/dev/null; then
     exec cat "$folder/token"
   fi

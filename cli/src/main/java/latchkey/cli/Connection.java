@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -49,6 +50,10 @@ final class Connection implements AutoCloseable {
   Connection keepingSignInsIn(Path folder) {
     signInFolder = folder;
     return this;
+  }
+
+  Optional<String> key() {
+    return Optional.ofNullable(key);
   }
 
   Client client() {

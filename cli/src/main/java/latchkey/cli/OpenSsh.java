@@ -2,7 +2,6 @@ package latchkey.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,7 +9,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,34 +24,47 @@ import org.jspecify.annotations.Nullable;
  * line or an environment, all of which a jump host's {@code ssh} would inherit.
  */
 final class OpenSsh {
-  /** The shell becomes ssh, and so can tell the script which process is the device's. */
-  private static final String NOTE_PID_AND_RUN = "export LATCHKEY_SSH_PID=$$; exec ssh \"$@\"";
+  /**
+   * The shell becomes ssh, and so can tell the script which process is the device's. To reach a
+   * jump host, ssh runs the program that it believes itself to be, so it is told that it is ours.
+   */
+  private static final String NOTE_PID_AND_RUN =
+      "export LATCHKEY_SSH_PID=$$; exec -a \"$1\" ssh \"${@:2}\"";
+
+  /** A jump host's run starts with the environment that this one had. */
+  private static final String BEFORE_A_JUMP =
+      """
+      export LATCHKEY_KEY="$(cat "${0%/*}/key")" SSH_ASKPASS="$LATCHKEY_OTHER_ASKPASS"
+      """;
+
+  /** How {@code latchkey ssh} is run for a jump host. With no job's key, that is empty. */
+  record Jump(List<String> options, String key) {
+    @Override
+    public String toString() {
+      return "Jump" + options;
+    }
+  }
 
   private OpenSsh() {}
 
   /**
    * Returns ssh's exit status. Calls for the token at most once, when the device asks for it. If
-   * that throws, ssh is ended before it sends any password, and this throws the same.
+   * that throws, ssh is ended before it sends any password, and this throws the same. With no token, the user is asked.
    */
-  static int run(List<String> arguments, Callable<String> token) throws Exception {
-    String temporary =
-        requireNonNullElse(System.getenv("TMPDIR"), System.getProperty("java.io.tmpdir"));
-    Path folder = Files.createTempDirectory(Path.of(temporary).toAbsolutePath(), "latchkey-ssh");
-    Path askpass = folder.resolve("askpass");
-    Path pipe = folder.resolve("token");
-    for (Path path : List.of(folder, askpass, pipe, folder.resolve("asked"))) {
-      path.toFile().deleteOnExit();
-    }
-    install(askpass);
-    if (new ProcessBuilder("mkfifo", "-m", "600", pipe.toString()).inheritIO().start().waitFor()
-        != 0) {
-      throw new IOException("cannot make a pipe in " + temporary + ". Set TMPDIR to another place");
-    }
-
-    Process ssh = start(arguments, askpass);
+  static int run(List<String> arguments, Jump jump, @Nullable Callable<String> token)
+      throws Exception {
+    var folder = new ScriptFolder();
+    folder.reserve("asked");
+    Path keyPipe = folder.pipe("key");
+    Path tokenPipe = token == null ? null : folder.pipe("token");
+    Path askpass = folder.script("askpass", askpassScript());
+    Process ssh = start(arguments, askpass, folder.latchkeySsh(BEFORE_A_JUMP, jump.options()));
     Runtime.getRuntime().addShutdownHook(new Thread(ssh::destroy));
     var failure = new AtomicReference<@Nullable Exception>();
-    Thread.ofPlatform().daemon().start(() -> offer(token, pipe, ssh, failure::set));
+    Thread.ofPlatform().daemon().start(() -> offer(jump::key, keyPipe, ssh, failure::set));
+    if (token != null && tokenPipe != null) {
+      Thread.ofPlatform().daemon().start(() -> offer(token, tokenPipe, ssh, failure::set));
+    }
     int status = ssh.waitFor();
     Exception noToken = failure.get();
     if (noToken != null) {
@@ -62,18 +73,18 @@ final class OpenSsh {
     return status;
   }
 
-  private static void install(Path askpass) throws IOException {
+  private static String askpassScript() throws IOException {
     try (InputStream script = requireNonNull(OpenSsh.class.getResourceAsStream("/askpass.sh"))) {
-      Files.copy(script, askpass);
-    }
-    Files.setPosixFilePermissions(askpass, PosixFilePermissions.fromString("rwx------"));
-    if (!Files.isExecutable(askpass)) {
-      throw new IOException("cannot run " + askpass + ". Set TMPDIR to a place that allows it");
+      return new String(script.readAllBytes(), UTF_8);
     }
   }
 
-  private static Process start(List<String> arguments, Path askpass) throws IOException {
-    var command = new ArrayList<>(List.of("/bin/sh", "-c", NOTE_PID_AND_RUN, "latchkey"));
+  private static Process start(List<String> arguments, Path askpass, Path jump) throws IOException {
+    // ssh puts its own name in a shell command unquoted.
+    String name = jump.toString().matches("[\\w/.+-]+") ? jump.toString() : "ssh";
+    // Without --norc, bash reads ~/.bashrc when its input is a socket, as under scp.
+    var command =
+        new ArrayList<>(List.of("bash", "--norc", "-c", NOTE_PID_AND_RUN, "latchkey", name));
     command.addAll(arguments);
     var builder = new ProcessBuilder(command).inheritIO();
     Map<String, String> environment = builder.environment();

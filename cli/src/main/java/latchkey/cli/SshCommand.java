@@ -3,19 +3,27 @@ package latchkey.cli;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
+import java.util.Set;
 import latchkey.api.TokenReply;
-import org.jspecify.annotations.Nullable;
+import latchkey.client.ProblemException;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** {@code latchkey ssh}. */
 @Command(
     description = "Run OpenSSH, and answer the device's password prompt with a fresh token.",
-    footer = "%nExits as ssh does, or with 1 if there is no token to be had.")
-final class SshCommand implements Callable<Integer> {
+    customSynopsis = "latchkey ssh [OPTION...] [USER@]DEVICE [COMMAND...]",
+    footer = {
+      "%nIt also takes the options of ssh, such as -p, -t, -L and -J.",
+      "Exits as ssh does, or with 1 if there is no token to be had."
+    },
+    preprocessor = OpenSshCommand.Splitter.class)
+final class SshCommand extends OpenSshCommand {
+  static final String AS_JUMP_HOST = "--as-jump-host";
+
+  /** With these, a mint says that the caller has some other way into a jump host, if any. */
+  private static final Set<String> NOT_BY_TOKEN = Set.of("unknown_subject", "invalid", "no_role");
+
   /** After this long, say at a question about a host key, the first token may be near its end. */
   private static final Duration FRESH = Duration.ofSeconds(5);
 
@@ -29,25 +37,12 @@ final class SshCommand implements Callable<Integer> {
           "BatchMode=no",
           "ControlPath=none");
 
-  @Parameters(
-      index = "0",
-      paramLabel = "DEVICE",
-      description = "The device's name, which ssh looks up in its configuration and in DNS.")
-  private String device = "";
+  @Option(names = AS_JUMP_HOST, hidden = true)
+  private boolean isJumpHost;
 
-  @Parameters(index = "1..*", paramLabel = "COMMAND", description = "After --, what to run there.")
-  private List<String> command = new ArrayList<>();
-
-  @Option(
-      names = "-o",
-      paramLabel = "OPTION",
-      description = "An option for ssh, such as HostName=192.0.2.7, Port=2222 or ProxyJump=HOST.")
-  private List<String> options = new ArrayList<>();
-
-  @Option(names = "-F", paramLabel = "FILE", description = "Another configuration file for ssh.")
-  private @Nullable String configFile;
-
-  @Mixin private final ClusterOptions cluster = new ClusterOptions();
+  SshCommand() {
+    super(SshWords.Program.SSH);
+  }
 
   /** The name to log in under is no longer the one that ssh has given the device. */
   private static final class Renamed extends Exception {}
@@ -66,11 +61,29 @@ final class SshCommand implements Callable<Integer> {
   }
 
   private int logIn(Connection connection) throws Exception {
-    // Minted before ssh starts, so that a refusal is told plainly and troubles no device.
-    TokenReply first = connection.mint(device);
+    SshTarget target = SshTarget.of(words());
+    String device = target.device();
+    TokenReply first;
+    try {
+      // Minted before ssh starts, so that a refusal is told plainly and troubles no device.
+      first = connection.mint(device);
+    } catch (ProblemException refusal) {
+      if (isJumpHost && NOT_BY_TOKEN.contains(refusal.problem().code())) {
+        return withoutAToken(connection);
+      }
+      throw refusal;
+    }
+    if (!target.allows(first.user())) {
+      if (isJumpHost) {
+        return withoutAToken(connection);
+      }
+      throw new IllegalArgumentException(
+          "your tokens log in as %s, not as %s".formatted(first.user(), target.user()));
+    }
     long mintedAt = System.nanoTime();
     return OpenSsh.run(
-        arguments(first.user()),
+        arguments(List.of("-l", first.user()), DEFAULTS),
+        jump(connection),
         () -> {
           TokenReply fresh =
               System.nanoTime() - mintedAt < FRESH.toNanos() ? first : connection.mint(device);
@@ -81,16 +94,23 @@ final class SshCommand implements Callable<Integer> {
         });
   }
 
+  private int withoutAToken(Connection connection) throws Exception {
+    return OpenSsh.run(arguments(List.of(), List.of()), jump(connection), null);
+  }
+
+  private OpenSsh.Jump jump(Connection connection) {
+    var options = new ArrayList<>(clusterOptionsButTheKey());
+    options.add(AS_JUMP_HOST);
+    return new OpenSsh.Jump(options, connection.key().orElse(""));
+  }
+
   /** Where an option is given twice, ssh takes the first. */
-  private List<String> arguments(String user) {
-    var arguments = new ArrayList<>(List.of("-l", user));
-    if (configFile != null) {
-      arguments.addAll(List.of("-F", configFile));
-    }
-    options.forEach(option -> arguments.addAll(List.of("-o", option)));
-    DEFAULTS.forEach(option -> arguments.addAll(List.of("-o", option)));
-    arguments.addAll(List.of("--", device));
-    arguments.addAll(command);
+  private List<String> arguments(List<String> overrides, List<String> defaults) {
+    var arguments = new ArrayList<>(overrides);
+    arguments.addAll(words().options());
+    defaults.forEach(option -> arguments.addAll(List.of("-o", option)));
+    arguments.add("--");
+    arguments.addAll(words().operands());
     return arguments;
   }
 }

@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SshIT {
   private static final String USER = "job-0";
   private static final String SSH = "latchkey ssh -F $HOME/ssh_config ";
+  private static final String SCP = "latchkey scp -F $HOME/ssh_config ";
 
   @TempDir static Path labDir;
   private static Lab lab;
@@ -40,7 +41,7 @@ class SshIT {
   @BeforeAll
   static void start() throws Exception {
     lab = Lab.up(labDir, new LabOptions().brief().servers(1));
-    linux = LinuxHosts.add(labDir, lab.file(), List.of("switch"));
+    linux = LinuxHosts.add(labDir, lab.file(), List.of("switch", "bastion"));
     // This retires the job's plain name, which is the only one that the sshd has an account for.
     assertThat(Launcher.run(labDir, "revoke", USER, "--lab", labDir).status()).isZero();
   }
@@ -102,7 +103,7 @@ class SshIT {
     assertThat(children).anyMatch(child -> child.info().command().orElse("").endsWith("/ssh"));
     for (ProcessHandle child : children) {
       for (String file : List.of("cmdline", "environ")) {
-        assertThat(Path.of("/proc/" + child.pid(), file)).content(UTF_8).doesNotContain(token);
+        assertThat(Path.of("/proc/" + child.pid(), file)).content(UTF_8).doesNotContain(token, station.job().key());
       }
     }
     assertThat(run("grep -r --devices=skip " + token + " $HOME/latchkey-ssh*").status())
@@ -128,6 +129,76 @@ class SshIT {
       assertThat(jump.passwords()).containsExactly("the jump host's own");
       assertThat(device.passwords()).hasSize(1);
       assertThat(screen).doesNotContain(device.passwords().getFirst(), "host's own");
+    }
+  }
+
+  @Test
+  void itTakesTheUsualOptionsAndOnlyTheCallersOwnName() throws Exception {
+    assertThat(run(SSH + "-4Tp" + device.port() + " job-0@switch -q show version --help"))
+        .isEqualTo(new Result(0, "the version of job-0\n"));
+    assertThat(run(SSH + "root@switch"))
+        .isEqualTo(new Result(1, "latchkey: your tokens log in as job-0, not as root\n"));
+    assertThat(run(SSH + "switch -p").output()).startsWith("-p needs a value");
+    assertThat(device.passwords()).hasSize(1);
+  }
+
+  @Test
+  void aPlainNameGivesWayToTheTaggedOne() throws Exception {
+    try (var router = new Router(home, lab.file(), "west-eos-0", "west")) {
+      station.trust(router.knownHostsLine());
+      String ssh = SSH + "-T -p " + router.port() + " job-0@west-eos-0";
+
+      assertThat(run("echo show version | " + ssh).output()).contains("Version 15.9");
+      assertThat(router.events("login")).singleElement().asString().startsWith("job-0+");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-J bastion", "-o ProxyJump=job-0@bastion", ""})
+  void aJumpHostThatUsesLatchkeyGetsATokenOfItsOwn(String option) throws Exception {
+    try (Sshd bastion = startBastion()) {
+      if (option.isEmpty()) {
+        configure("switch", "ProxyJump bastion");
+      }
+
+      assertThat(run(SSH + option + " switch show clock"))
+          .isEqualTo(new Result(0, "the clock of job-0\n"));
+      assertThat(device.passwords()).hasSize(1);
+      assertThat(bastion.passwords()).hasSize(1).isNotEqualTo(device.passwords());
+    }
+  }
+
+  @Test
+  void inAChainOfJumpHostsOnlyLatchkeysGetTokens() throws Exception {
+    try (Sshd bastion = startBastion();
+        var other = new Sshd(home.resolve("other"), USER, "pam_permit.so")) {
+      station.trust(other.knownHostsLine());
+      Path user = Sshd.script(home.resolve("user"), "echo typed");
+
+      station.succeed(
+          "echo $LATCHKEY_KEY | SSH_ASKPASS=%s LATCHKEY_KEY= %s --key-file /dev/stdin -J bastion,job-0@other:%d switch show clock"
+              .formatted(user, SSH, other.port()));
+
+      assertThat(bastion.passwords()).hasSize(1).doesNotContain("typed");
+      assertThat(other.passwords()).containsExactly("typed");
+    }
+  }
+
+  @Test
+  void scpCopiesToFromThroughAndBetweenDevices() throws Exception {
+    try (Sshd bastion = startBastion()) {
+      Files.writeString(home.resolve("an image"), "new software");
+
+      station.succeed(SCP + "-p -J bastion 'an image' job-0@switch:image");
+      station.succeed(SCP + "switch:image bastion:");
+      station.succeed(SCP + "-O bastion:image back");
+
+      assertThat(home.resolve("back")).hasContent("new software");
+      assertThat(device.passwords()).hasSize(2);
+      assertThat(bastion.passwords()).hasSize(3);
+      Result refused = run(SCP + "back nowhere:");
+      assertThat(refused.status()).isNotZero();
+      assertThat(refused.output()).contains("no such device");
     }
   }
 
@@ -192,6 +263,18 @@ class SshIT {
 
     assertThat(result.output()).contains("the version of job-0");
     assertThat(device.passwords()).hasSize(1);
+  }
+
+  private Sshd startBastion() throws Exception {
+    Sshd bastion = linux.start("bastion", station);
+    configure("bastion", "Port " + bastion.port());
+    return bastion;
+  }
+
+  private void configure(String host, String setting) throws IOException {
+    Path file = home.resolve("ssh_config");
+    Files.writeString(
+        file, "Host %s\n%s\nHost *\n%s".formatted(host, setting, Files.readString(file)));
   }
 
   private static AuditLog audit() {
