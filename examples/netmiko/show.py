@@ -20,7 +20,14 @@ def main() -> None:
     parser.add_argument("--host", help="its address, if its name does not resolve")
     parser.add_argument("--port", type=int, default=22)
     args = parser.parse_args()
-    with connect(args.device, args.type, host=args.host or args.device, port=args.port, system_host_keys=True, ssh_strict=True) as connection:
+    with connect(
+        args.device,
+        args.type,
+        host=args.host or args.device,
+        port=args.port,
+        system_host_keys=True,
+        ssh_strict=True,
+    ) as connection:
         print(connection.send_command(args.command))
 
 

@@ -127,7 +127,13 @@ class ClientTest(unittest.TestCase):
                 self.assertIsInstance(client.token("core").token, str)
 
     def test_a_bad_address_is_named(self) -> None:
-        for url in ["http://localhost", "https://", "https://localhost:x", "https://a b", "https://a..b"]:
+        for url in [
+            "http://localhost",
+            "https://",
+            "https://localhost:x",
+            "https://a b",
+            "https://a..b",
+        ]:
             self.assertRaisesRegex(ConfigurationError, "https://HOST:PORT", Client, [url])
 
     def test_a_dead_sign_in_is_replaced(self) -> None:

@@ -54,7 +54,9 @@ class Connection(Minting, ssh.Connection):
                 self.set_option("password", minted.token)
                 option = f'User="{minted.user}"'
             at = cmd.index(_METHODS)
-            return super()._bare_run([*cmd[:at], option.encode(), b"-o", *cmd[at:]], *args, **kwargs)
+            return super()._bare_run(
+                [*cmd[:at], option.encode(), b"-o", *cmd[at:]], *args, **kwargs
+            )
 
     def _control_socket(self) -> str:
         """One for each run and key, lest a job works in a shell that another has opened."""

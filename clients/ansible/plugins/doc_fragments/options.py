@@ -3,7 +3,7 @@
 import importlib
 import json
 
-import yaml
+import yaml  # type: ignore[import]
 
 
 def _options_of(module: str) -> str:

@@ -16,7 +16,9 @@ except ImportError:
 class Minting(ConnectionBase):
     """A connection that knows its device, and can mint for it."""
 
-    def set_options(self, task_keys: Any = None, var_options: Any = None, direct: Any = None) -> None:
+    def set_options(
+        self, task_keys: Any = None, var_options: Any = None, direct: Any = None
+    ) -> None:
         super().set_options(task_keys=task_keys, var_options=var_options, direct=direct)
         # A delegated task has the variables of its delegate, except for inventory_hostname.
         if delegate := (task_keys or {}).get("delegate_to"):

@@ -15,7 +15,7 @@ import threading
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 
-import paramiko
+import paramiko  # type: ignore[import]
 from clients import tacacs
 
 PASS = 1

@@ -49,7 +49,8 @@ final class OpenSsh {
 
   /**
    * Returns ssh's exit status. Calls for the token at most once, when the device asks for it. If
-   * that throws, ssh is ended before it sends any password, and this throws the same. With no token, the user is asked.
+   * that throws, ssh is ended before it sends any password, and this throws the same. With no
+   * token, the user is asked.
    */
   static int run(List<String> arguments, Jump jump, @Nullable Callable<String> token)
       throws Exception {

@@ -47,7 +47,9 @@ final class ScriptFolder {
     return script;
   }
 
-  /** A stand-in for ssh, which runs these lines and then {@code latchkey ssh} with these options. */
+  /**
+   * A stand-in for ssh, which runs these lines and then {@code latchkey ssh} with these options.
+   */
   Path latchkeySsh(String lines, List<String> options) throws IOException {
     var words = new ArrayList<String>();
     words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());

@@ -103,7 +103,9 @@ class SshIT {
     assertThat(children).anyMatch(child -> child.info().command().orElse("").endsWith("/ssh"));
     for (ProcessHandle child : children) {
       for (String file : List.of("cmdline", "environ")) {
-        assertThat(Path.of("/proc/" + child.pid(), file)).content(UTF_8).doesNotContain(token, station.job().key());
+        assertThat(Path.of("/proc/" + child.pid(), file))
+            .content(UTF_8)
+            .doesNotContain(token, station.job().key());
       }
     }
     assertThat(run("grep -r --devices=skip " + token + " $HOME/latchkey-ssh*").status())
@@ -119,7 +121,8 @@ class SshIT {
       Files.writeString(home.resolve(".ssh/known_hosts"), jump.knownHostsLine());
       String ssh =
           SSH + "-o ProxyJump=" + USER + "@127.0.0.1:" + jump.port() + " switch -- show clock";
-      Process terminal = station.shell("script --quiet --return --command '" + ssh + "' /dev/null").start();
+      Process terminal =
+          station.shell("script --quiet --return --command '" + ssh + "' /dev/null").start();
 
       String screen = answer(terminal, "Password: ", "the jump host's own");
       screen += answer(terminal, "[fingerprint])? ", "yes");

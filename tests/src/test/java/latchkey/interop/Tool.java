@@ -22,6 +22,8 @@ enum Tool {
       "util-linux, with user namespaces allowed,", "unshare", "--map-user=1000", "--mount", "true"),
   SSHPASS("sshpass", "sshpass", "-V"),
   ANSIBLE("ansible-core", "test", "-x", "/usr/bin/ansible-playbook"),
+  CISCO_IOS("ansible", "/usr/bin/python3", "-c", "import ansible_collections.cisco.ios"),
+  PIP("python3-pip", "/usr/bin/python3", "-c", "import pip, setuptools, wheel"),
   NETMIKO("python3-netmiko", "/usr/bin/python3", "-c", "import netmiko"),
   CURL("curl", "curl", "--version"),
   JQ("jq", "jq", "--version"),
