@@ -23,7 +23,7 @@ enum Tool {
   SSHPASS("sshpass", "sshpass", "-V"),
   ANSIBLE("ansible-core", "test", "-x", "/usr/bin/ansible-playbook"),
   CISCO_IOS("ansible", "/usr/bin/python3", "-c", "import ansible_collections.cisco.ios"),
-  PIP("python3-pip", "/usr/bin/python3", "-c", "import pip, setuptools, wheel"),
+  PIP("python3-pip", "/usr/bin/python3", "-c", "import setuptools, wheel, pip"),
   NETMIKO("python3-netmiko", "/usr/bin/python3", "-c", "import netmiko"),
   CURL("curl", "curl", "--version"),
   JQ("jq", "jq", "--version"),
