@@ -18,7 +18,10 @@ description:
   - The options for a user and a password have no effect.
 author: The Latchkey project
 requirements: [Latchkey's Python package, ansible.netcommon]
-extends_documentation_fragment: [latchkey.tokens.options, latchkey.tokens.options.network_cli]
+extends_documentation_fragment:
+  - latchkey.tokens.options
+  - latchkey.tokens.options.network_cli
+  - ansible.netcommon.connection_persistent
 """
 
 

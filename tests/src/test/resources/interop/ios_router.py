@@ -37,9 +37,13 @@ def exchange() -> tacacs.Exchange:
 
 
 def typed_lines(channel: paramiko.Channel) -> Iterator[str]:
-    for line in channel.makefile("rb"):
-        channel.sendall(line.rstrip() + b"\r\n")
-        yield line.decode().strip()
+    line = b""
+    while key := channel.recv(1):
+        line += key
+        if key in b"\r\n":
+            channel.sendall(line[:-1] + b"\r\n")
+            yield line.decode().strip()
+            line = b""
 
 
 class Login(paramiko.ServerInterface):

@@ -65,6 +65,7 @@ final class Commands {
     all.put("logout", () -> new LogoutCommand());
     all.put("token", () -> new TokenCommand());
     all.put("ssh", () -> new SshCommand());
+    all.put("scp", () -> new ScpCommand());
     all.put("whoami", () -> new WhoamiCommand());
     all.put("access", () -> new AccessCommand());
     all.put("request", () -> new RequestCommands.Request());

@@ -22,7 +22,7 @@ final class SshCommand extends OpenSshCommand {
   static final String AS_JUMP_HOST = "--as-jump-host";
 
   /** With these, a mint says that the caller has some other way into a jump host, if any. */
-  private static final Set<String> NOT_BY_TOKEN = Set.of("unknown_subject", "invalid", "no_role");
+  private static final Set<String> NOT_BY_TOKEN = Set.of("invalid", "no_role");
 
   /** After this long, say at a question about a host key, the first token may be near its end. */
   private static final Duration FRESH = Duration.ofSeconds(5);

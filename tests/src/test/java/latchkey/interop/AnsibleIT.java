@@ -156,11 +156,11 @@ class AnsibleIT {
 
   private void assertOneSignInAndLogins(int logins) {
     var audit = new AuditLog(lab.file().servers());
-    String job = '"' + station.job().name() + '"';
-    audit.await(logins, "\"event\":\"redeem\"", job);
-    assertThat(audit.count("\"event\":\"sign_in\"", job)).isOne();
-    assertThat(audit.count("\"event\":\"mint\"", job)).isEqualTo(logins);
-    assertThat(audit.count("\"event\":\"redeem\"", job)).isEqualTo(logins);
+    String job = ":" + station.job().name();
+    audit.await(logins, "\"event\":\"redeem\"", job + ":");
+    assertThat(audit.count("\"event\":\"sign_in\"", job + '"')).isOne();
+    assertThat(audit.count("\"event\":\"mint\"", job + '"')).isEqualTo(logins);
+    assertThat(audit.count("\"event\":\"redeem\"", job + ":")).isEqualTo(logins);
     assertThat(audit.count("already_used")).isZero();
   }
 

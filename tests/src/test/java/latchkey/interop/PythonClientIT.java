@@ -76,7 +76,7 @@ class PythonClientIT {
 
     assertThat(output).isEqualTo("24 tokens, 1 name\n");
     var audit = new AuditLog(lab.file().servers());
-    String job = '"' + station.job().name() + '"';
+    String job = ":" + station.job().name() + '"';
     audit.await(1, "\"event\":\"sign_in\"", job);
     assertThat(audit.count("\"event\":\"sign_in\"", job)).isOne();
   }
@@ -95,14 +95,14 @@ class PythonClientIT {
 
   @Test
   void refusalsHaveTheCodesOfTheApi() throws Exception {
-    assertThat(python(refusalOf("client.token('nowhere')"))).isEqualTo("unknown_subject\n");
+    assertThat(python(refusalOf("client.token('nowhere')"))).isEqualTo("no_role\n");
     assertThat(python(refusalOf("latchkey.Client(key='wrong').token(device)")))
         .isEqualTo("bad_credentials\n");
   }
 
   @Test
   void itUsesTheSignInThatTheCommandSaved() throws Exception {
-    station.succeed(Launcher.inShell(home) + " login " + station.job().name());
+    station.succeed("echo $LATCHKEY_KEY | " + Launcher.inShell(home) + " login --key-file /dev/stdin");
 
     assertThat(
             station.succeed(

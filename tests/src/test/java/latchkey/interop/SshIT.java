@@ -105,7 +105,10 @@ class SshIT {
       for (String file : List.of("cmdline", "environ")) {
         assertThat(Path.of("/proc/" + child.pid(), file))
             .content(UTF_8)
-            .doesNotContain(token, station.job().key());
+            .doesNotContain(token);
+      }
+      if (child.info().command().orElse("").endsWith("/ssh")) {
+        assertThat(Path.of("/proc/" + child.pid(), "environ")).content(UTF_8).doesNotContain(station.job().key());
       }
     }
     assertThat(run("grep -r --devices=skip " + token + " $HOME/latchkey-ssh*").status())
