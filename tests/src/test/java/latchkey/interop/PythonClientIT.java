@@ -102,7 +102,8 @@ class PythonClientIT {
 
   @Test
   void itUsesTheSignInThatTheCommandSaved() throws Exception {
-    station.succeed("echo $LATCHKEY_KEY | " + Launcher.inShell(home) + " login --key-file /dev/stdin");
+    station.succeed(
+        "echo $LATCHKEY_KEY | " + Launcher.inShell(home) + " login --key-file /dev/stdin");
 
     assertThat(
             station.succeed(

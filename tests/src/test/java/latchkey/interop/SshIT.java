@@ -103,12 +103,12 @@ class SshIT {
     assertThat(children).anyMatch(child -> child.info().command().orElse("").endsWith("/ssh"));
     for (ProcessHandle child : children) {
       for (String file : List.of("cmdline", "environ")) {
-        assertThat(Path.of("/proc/" + child.pid(), file))
-            .content(UTF_8)
-            .doesNotContain(token);
+        assertThat(Path.of("/proc/" + child.pid(), file)).content(UTF_8).doesNotContain(token);
       }
       if (child.info().command().orElse("").endsWith("/ssh")) {
-        assertThat(Path.of("/proc/" + child.pid(), "environ")).content(UTF_8).doesNotContain(station.job().key());
+        assertThat(Path.of("/proc/" + child.pid(), "environ"))
+            .content(UTF_8)
+            .doesNotContain(station.job().key());
       }
     }
     assertThat(run("grep -r --devices=skip " + token + " $HOME/latchkey-ssh*").status())
