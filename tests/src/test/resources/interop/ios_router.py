@@ -41,9 +41,11 @@ def typed_lines(channel: paramiko.Channel) -> Iterator[str]:
     while key := channel.recv(1):
         line += key
         if key in b"\r\n":
-            channel.sendall(line[:-1] + b"\r\n")
+            channel.sendall(b"\r\n")
             yield line.decode().strip()
             line = b""
+        else:
+            channel.sendall(key)
 
 
 class Login(paramiko.ServerInterface):
