@@ -26,12 +26,14 @@
       <includes>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
+        <include>clients/**</include>
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
       </includes>
       <excludes>
         <exclude>deploy/archive.xml</exclude>
+        <exclude>**/__pycache__/**</exclude>
       </excludes>
     </fileSet>
     <fileSet>

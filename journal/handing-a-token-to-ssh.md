@@ -49,3 +49,16 @@ SSH cannot change its user within a connection, so the command now ends `ssh` an
 
 The same script showed that a refused late token let `ssh` send an empty password. `ssh` is now ended first, and the command exits 1. `UserCommandsIT` has a test of each.
 A model tester of this fix saw it hang once under a caller that ignores SIGTERM, so `ssh` gets SIGKILL (`denial-ssh-hangs-if-its-caller-ignores-sigterm.py`).
+
+## Jump hosts, and scp
+
+| Option for a jump host | Verdict |
+|---|---|
+| Rewrite `-J` as a `ProxyCommand` | Not built. It misses a `ProxyJump` in the configuration, where most people keep it |
+| Ask `ssh -G` first | Not built. It runs `Match exec` twice, and we would have to parse chains and quote them for each level |
+| Start ssh with our script as its `argv[0]` | Chosen. ssh runs `argv[0]` for each jump, so every spelling and any chain works. This is undocumented; if it changes, the user is asked, as before |
+
+Each jump costs a JVM. A job's key reaches it through a second named pipe, so it is still in no `ssh`'s environment.
+`scp -S` takes the same kind of script, so nothing here parses `host:path`, and a copy between two devices needed no code.
+
+A test with the key on standard input found that `latchkey login --key-file` read its file twice, and so failed on a pipe.

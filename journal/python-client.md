@@ -1,19 +1,27 @@
 # A Python client that mints inside each connect
 
-**Problem.** A tool that connects twice repeats its token and is refused, and the Ansible example starts four JVMs for each login.
-
-**State.** The package installs with pip. Nothing else has been run, so what follows comes from reading code, and has no numbers.
+**Problem.** A tool that connects twice repeats its token and is refused, and the Ansible example started four JVMs for each login.
 
 | Question | Chosen | Rejected |
 |---|---|---|
 | HTTP | The standard library, with idle connections kept for each process id | One pool for all: forked workers would share a TLS stream |
-| One sign-in for all workers | A locked file, sealed with the job's key | Memory: Ansible forks before anything signs in. The command's own file: the standard library has no cipher to open it |
-| Netmiko's hook | `_connect_params_dict`, whose only callers in 2.4.2 are the login and `SCPConn` | Minting before `ConnectHandler`: the copy repeats the token |
+| One sign-in for all workers | A locked file | Memory: Ansible forks before anything signs in. The command's own file: the standard library has no cipher to open it |
+| Guarding that file | Mode 0600, checked with its owner after opening, and no links followed | A seal of our own from HMAC and SHAKE, which the first draft had: unreviewed cryptography. `cryptography`: a compiled dependency |
+| Netmiko's hook | `_connect_params_dict`, whose only callers in 2.4.2 and 4.8.0 are the login and `SCPConn` | Minting before `ConnectHandler`: the copy repeats the token |
 
-The seal is made of HMAC-SHA256 and SHAKE256, to avoid a dependency. It needs a second reader.
+Without the seal, whoever reads the job's files can mint until that sign-in expires, even with no key. The file of `latchkey login` is the same.
 
-## For the Ansible collection, which is not written
+## Cost of a mint
 
-- `cisco.ios`, `net_put` and `cli_command` check only the last part of the connection's name, so the plugin must be called `network_cli`.
-- `network_cli` logs in through `ssh_type_conn._connect()`, and `copy_file` and `get_file` through `_connect_uncached()`. With Paramiko the first calls the second, so mint there.
-- The `ssh` plugin's `_connect` does nothing, and `_ssh_retry` repeats a command with the same password. Its control path hashes the user's name, so a new tagged name opens a second connection.
+A `--brief` lab and the client shared 4 CPUs. The package came by pip from a git URL. The server's time is the mean of `latchkey_wait_seconds{request="mint"}`.
+
+| Run | Client's mean | Server's | Difference | Client's CPU |
+|---|---|---|---|---|
+| 500 mints by a kept client | 5.18 ms | 3.71 | 1.47 | 0.99 |
+| Again | 5.53 | 4.00 | 1.53 | 1.08 |
+| Again | 4.52 | 3.28 | 1.24 | 0.89 |
+| 100, each by a new client | 11.12 | 3.47 | 7.65 | 5.63 |
+
+Most of the difference is the client's own CPU. An SSH login takes far longer, so a parser of our own would gain nothing that a user sees.
+
+A wrong guess: an unknown device is refused as `no_role`, not `unknown_subject`.

@@ -37,15 +37,18 @@ final class ClusterOptions {
       description = "With --lab: use only this region's servers.")
   private @Nullable String labRegion;
 
+  private @Nullable String keyInFile;
+
   Optional<LabFile> lab() {
     return Optional.ofNullable(labDir).map(dir -> LabFile.read(LabFile.in(dir)));
   }
 
-  /** The job key that the caller gave, if any. */
+  /** The job key that the caller gave, if any. Its file is read once, since it may be a pipe. */
   Optional<String> key() throws IOException {
-    return keyFile != null
-        ? Optional.of(Secrets.inFile(keyFile))
-        : ServerOptions.variable("LATCHKEY_KEY");
+    if (keyFile != null && keyInFile == null) {
+      keyInFile = Secrets.inFile(keyFile);
+    }
+    return Optional.ofNullable(keyInFile).or(() -> ServerOptions.variable("LATCHKEY_KEY"));
   }
 
   /** Connects as the given key, or else as the lab's admin, or else as the last login. */

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -50,10 +49,6 @@ final class Connection implements AutoCloseable {
   Connection keepingSignInsIn(Path folder) {
     signInFolder = folder;
     return this;
-  }
-
-  Optional<String> key() {
-    return Optional.ofNullable(key);
   }
 
   Client client() {

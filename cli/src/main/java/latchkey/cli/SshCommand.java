@@ -1,5 +1,6 @@
 package latchkey.cli;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,13 +70,13 @@ final class SshCommand extends OpenSshCommand {
       first = connection.mint(device);
     } catch (ProblemException refusal) {
       if (isJumpHost && NOT_BY_TOKEN.contains(refusal.problem().code())) {
-        return withoutAToken(connection);
+        return withoutAToken();
       }
       throw refusal;
     }
     if (!target.allows(first.user())) {
       if (isJumpHost) {
-        return withoutAToken(connection);
+        return withoutAToken();
       }
       throw new IllegalArgumentException(
           "your tokens log in as %s, not as %s".formatted(first.user(), target.user()));
@@ -83,7 +84,7 @@ final class SshCommand extends OpenSshCommand {
     long mintedAt = System.nanoTime();
     return OpenSsh.run(
         arguments(List.of("-l", first.user()), DEFAULTS),
-        jump(connection),
+        jump(),
         () -> {
           TokenReply fresh =
               System.nanoTime() - mintedAt < FRESH.toNanos() ? first : connection.mint(device);
@@ -94,14 +95,14 @@ final class SshCommand extends OpenSshCommand {
         });
   }
 
-  private int withoutAToken(Connection connection) throws Exception {
-    return OpenSsh.run(arguments(List.of(), List.of()), jump(connection), null);
+  private int withoutAToken() throws Exception {
+    return OpenSsh.run(arguments(List.of(), List.of()), jump(), null);
   }
 
-  private OpenSsh.Jump jump(Connection connection) {
+  private OpenSsh.Jump jump() throws IOException {
     var options = new ArrayList<>(clusterOptionsButTheKey());
     options.add(AS_JUMP_HOST);
-    return new OpenSsh.Jump(options, connection.key().orElse(""));
+    return new OpenSsh.Jump(options, cluster.key().orElse(""));
   }
 
   /** Where an option is given twice, ssh takes the first. */

@@ -1,0 +1,24 @@
+# Minting inside Ansible's connections
+
+**Problem.** A look-up in `ansible_password` mints for each task, connected or not, and any module that connects twice fails.
+
+## `ssh`
+
+Its `_connect` does nothing. A task starts ssh, sftp or scp several times, and any start may be the one that logs in.
+
+| Option | Verdict |
+|---|---|
+| Mint for each start | Not built: several unused tokens for each task |
+| `ssh -O check` first | Not built: a process for each start, and the master may expire between the check and its use |
+| Connect to the control socket, and stay until the command ends | Chosen. OpenSSH counts that as an open channel, so the idle time-out cannot fire |
+
+- The control path has the playbook's process id and the key. Otherwise a second job under the same account would get the first one's shell.
+- A delegated task keeps the first host's `inventory_hostname`. Taken as the device, it would send that host's token to the delegate.
+- The askpass of Ansible 2.20 answers every prompt with the same password, by design, and starts Python for each. So the plugin asks for `sshpass`.
+- With `latchkey ssh -W` as the `ProxyCommand`, the first task passed and the second was unreachable. `sshpass` closes its terminal, which hangs up on the proxy.
+
+## `network_cli`
+
+The shell and each file copy log in through the inner plugin's `_connect_uncached`, so that is wrapped.
+A subclass inherits no options, so a documentation fragment reads the parent's. The first try missed those of the parent's own fragment.
+The simulated router first waited for a newline, where Ansible sends a carriage return, and echoed whole lines, where scrapli waits for each key.
