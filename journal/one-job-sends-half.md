@@ -37,3 +37,26 @@ The model confirms the first of those. With two servers, six runs at 1.4 and at 
 Remembering a hog for 30 s after it has moved on gave 51 and 703, and next to nothing with cold servers, so it was not kept. What is left is to have the witness tell every server that the region has a hog, as it does with the backlog.
 
 A run of `bench/peak.py` at that rate showed nothing, because the load itself fell 7 s behind.
+
+## A second design, which the lab turned down
+
+Branch `admit-hogs-first` has it. Servers tell the witness who asks for most, and every renewal names the region's hogs. Hogs get a throttle of their own, and everybody else's overlooks the first part of the backlog.
+`ControlLoopTest` passes whole with it, the known issue included.
+
+Each row is one `latchkey drill bench/one-job.json --brief --seed 41907` on four CPUs of a busy machine, with both servers on one of them. They carried 110 to 180 sessions a second.
+So scale 0.5 offers about 1.7 capacities, and at scale 1 the others alone do not fit. The refusals are counted by `java -cp 'target/latchkey.jar:target/lib/*' bench/BySender.java DIR/drill/*.history`.
+
+| Scale | Design | Others' sessions told to wait | A command's p99 in ms: from its send, from when due | Verdict |
+|---|---|--:|---|---|
+| 0.5 | Borrowing, as shipped | 932 of 2,761 | 453, 1,360 | Passed |
+| 0.5 | Overlook 600 ms, and less while others are refused | 319 of 2,870 | 1,057, 4,981 | **Failed**: 4 mints timed out |
+| 0.5 | The same with 350 ms | 1,168 of 2,789 | 602, 2,359 | Passed |
+| 1 | Borrowing | 3,345 of 5,738 | 422, 1,171 | Passed |
+| 1 | Overlook 600 ms throughout | 2,476 of 5,602 | 1,139, 7,569 | Passed |
+| 1 | 600 ms, and less while others are refused | 3,932 of 5,782 | 926, 5,014 | **Failed**: 106 mints unexplained |
+| 1 | The same with 350 ms | 3,827 of 5,624 | 786, 3,719 | **Failed**: 25 mints unexplained |
+
+No run broke a promise about commands. The design does refuse the job first: for 9 s, in the best run. But no run spared the others, and each made commands slower, so it was not merged.
+
+We had expected the overlooked backlog to drain once the hog was shut out. It stood, since the others alone nearly fill these servers, and refusing the hog costs CPU too.
+Two things are untried. One is to refuse a hog at once, since each of its mints that waits 1.5 s holds a connection, and the model has no handshakes. The other is a run with room for the others, as the real peak has.
