@@ -23,3 +23,8 @@ It now hands over what it denies before any image that is 65,536 indexes ahead, 
 
 - A backup or disk from below level 5 still begins at its era's first index, since those levels are frozen. Two restores of it in one era, each followed by an upgrade, can give the same tags. That was not tried.
 - Two beginnings of one era that lie a multiple of 4,096 s apart use the same indexes. So do any two while the log's time is ahead of every clock.
+
+## A hold for sign-ins, not merged
+
+A salt cannot end the first history's sign-ins below level 5, since a frozen view has no place for one. Branch `admit-era-hold` instead gives witnesses nothing until the clock has left the era, if the era began at its first index or the log's time is ahead.
+That adds up to a minute to such a restore, or two if it took the next era, and fifteen times as much from 2029. Three cases of `OneEraTwiceTest` then **fail**, because they allow a minute for the whole recovery. The other 14 pass.
