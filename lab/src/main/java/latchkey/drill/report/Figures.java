@@ -51,6 +51,7 @@ record Figures(
     Map<String, Double> peakPssMb,
     double loadLatenessP99Ms,
     double loadLatenessMaxMs,
+    long heldProbes,
     List<Overload> overloads,
     BySecond bySecond,
     List<Symptom> symptoms) {
@@ -255,6 +256,7 @@ record Figures(
         byRole(measured.usage, Usage::peakPssMb),
         measured.lateness.stream().mapToInt(Lateness::p99Us).max().orElse(0) / 1e3,
         measured.lateness.stream().mapToInt(Lateness::maxUs).max().orElse(0) / 1e3,
+        measured.heldProbes,
         Overload.of(measured),
         BySecond.of(measured),
         findings.symptoms());

@@ -15,6 +15,7 @@ import latchkey.drill.check.Operation;
 import latchkey.drill.history.Answer;
 import latchkey.drill.history.Call;
 import latchkey.drill.history.Change;
+import latchkey.drill.history.Clock;
 import latchkey.drill.history.Entry;
 import latchkey.drill.history.Exchange;
 import latchkey.drill.history.FaultSpan;
@@ -44,6 +45,7 @@ final class Measurements {
 
   long logins;
   long numberedLogins;
+  long heldProbes;
 
   private final List<Gaps> redemptionGaps;
   private final List<Gaps> authorizationGaps;
@@ -123,6 +125,9 @@ final class Measurements {
           Answers.decided(exchange)
               || exchange.attempt() == lastAttempts.getOrDefault(Request.of(exchange), 0);
       count(operation, exchange, last);
+      if (exchange.kind() == Exchange.Kind.PROBE && exchange.heldUs() >= Clock.MILLISECOND) {
+        heldProbes++;
+      }
       if (operation == Operation.REDEEM) {
         redemptions.get(home).add(exchange, last);
         redemptionGaps.get(home).add(exchange);

@@ -18,11 +18,14 @@ final class Rounds {
   /** Ends every pause between rounds in time for a last round after the run. */
   private static final long LAST_ROUND_US = 2_500 * MILLISECOND;
 
+  private static final long SOCKET_WAIT_US = MILLISECOND;
+
   private final Shell shell;
   private final Stage stage;
   private final Servers servers;
   private final @Nullable Exchange[] latest;
   private final boolean[] waiting;
+  private boolean awaitsASocket;
 
   Rounds(Shell shell) {
     this.shell = shell;
@@ -34,7 +37,7 @@ final class Rounds {
 
   /** Calls back once no probe is in flight, so that none can cross the session's stop record. */
   void whenQuiet(Runnable then) {
-    if (IntStream.range(0, waiting.length).anyMatch(slot -> waiting[slot])) {
+    if (awaitsASocket || IntStream.range(0, waiting.length).anyMatch(slot -> waiting[slot])) {
       stage.reactor().after(20 * MILLISECOND, () -> whenQuiet(then));
     } else {
       then.run();
@@ -87,16 +90,28 @@ final class Rounds {
               if (done.getAsBoolean()) {
                 end.run();
               } else {
-                round();
+                round(0, stage.nowUs(), dueUs >= lastUs);
                 after(pace.roundUs(), pace, done, end);
               }
             });
   }
 
-  private void round() {
+  /**
+   * Every login's last round comes within one second, which with hundreds of servers may take all
+   * the sockets. The rest of it then waits for one, but is tried regardless before the load closes.
+   */
+  private void round(int fromSlot, long dueUs, boolean isLast) {
     int command = stage.plan().probeCommand();
-    for (int i = 0; i < servers.count(); i++) {
+    boolean wasHeld = awaitsASocket;
+    awaitsASocket = false;
+    for (int i = fromSlot; i < servers.count(); i++) {
       int slot = i;
+      long againUs = stage.nowUs() + SOCKET_WAIT_US;
+      if (isLast && stage.reactor().isOutOfSockets() && stage.isOpenAt(againUs)) {
+        awaitsASocket = true;
+        shell.at(againUs, () -> round(slot, dueUs, true));
+        return;
+      }
       if (!waiting[slot]) {
         waiting[slot] = true;
         shell.askOnly(
@@ -104,6 +119,7 @@ final class Rounds {
             shell.dialect.request(Kind.PROBE, command),
             Kind.PROBE,
             command,
+            wasHeld ? dueUs : stage.nowUs(),
             probe -> {
               waiting[slot] = false;
               latest[slot] = probe;

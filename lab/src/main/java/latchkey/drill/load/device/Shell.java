@@ -95,7 +95,12 @@ final class Shell {
 
   /** Asks this server and no other, on a connection of its own. */
   void askOnly(int server, Request request, Kind kind, int detail, Consumer<Exchange> then) {
-    send(new Question(request, kind, detail, stage.nowUs(), true), server, 0, then);
+    askOnly(server, request, kind, detail, stage.nowUs(), then);
+  }
+
+  void askOnly(
+      int server, Request request, Kind kind, int detail, long dueUs, Consumer<Exchange> then) {
+    send(new Question(request, kind, detail, dueUs, true), server, 0, then);
   }
 
   private record Question(Request request, Kind kind, int detail, long dueUs, boolean alone) {}

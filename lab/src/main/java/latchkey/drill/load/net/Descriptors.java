@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  * connection costs, so those whose connection is over are kept for the next.
  */
 final class Descriptors {
-  /** A quarter of the process's descriptors stay free for HTTPS connections and files. */
-  private static final Semaphore ALLOWED = new Semaphore(Linux.openFileLimit() / 4 * 3);
+  /** For the requests that cannot wait for a socket, once those that can have taken the rest. */
+  private static final int RESERVE = Linux.openFileLimit() / 40;
+
+  /** Nearly a quarter of the process's descriptors stay free for HTTPS connections and files. */
+  private static final Semaphore ALLOWED = new Semaphore(Linux.openFileLimit() / 4 * 3 + RESERVE);
 
   private static final int MOST_SPARE = 512;
 
@@ -60,6 +63,10 @@ final class Descriptors {
     sockets.set(fd, Sockets.Option.STAMP_ARRIVALS);
     poller.watchEdges(fd, descriptor, false);
     return descriptor;
+  }
+
+  boolean hasOnlyItsReserve() {
+    return spare.isEmpty() && ALLOWED.availablePermits() <= RESERVE;
   }
 
   /** One that {@link #keep} kept, if there is any. */

@@ -75,6 +75,11 @@ public final class Reactor implements Executor {
     return reactor;
   }
 
+  /** Whether a request that can wait for a socket should do so. */
+  public boolean isOutOfSockets() {
+    return descriptors.hasOnlyItsReserve();
+  }
+
   public long nowUs() {
     return clock.nowUs();
   }
