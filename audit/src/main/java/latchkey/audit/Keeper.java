@@ -177,6 +177,9 @@ final class Keeper {
      * costs both of them a new segment.
      */
     void shunThoseOvertakenBy(Member quicker) {
+      if (overdue.isEmpty()) {
+        return;
+      }
       List<Member> slower =
           tried.subList(0, tried.indexOf(quicker)).stream().filter(overdue::contains).toList();
       slower.forEach(Member::shun);

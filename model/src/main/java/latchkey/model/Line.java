@@ -2,6 +2,7 @@ package latchkey.model;
 
 import java.util.Optional;
 import latchkey.wire.Since;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What ties a command to a login. A field that the device does not keep stable is empty.
@@ -92,6 +93,29 @@ public record Line(
 
   public Line onDevice(String name) {
     return new Line(name, user, remoteAddress, port, kind, number, box);
+  }
+
+  /** Each command needs this. A record's own is slow without the optimizing compiler. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Line it
+        && number == it.number
+        && kind == it.kind
+        && device.equals(it.device)
+        && user.equals(it.user)
+        && remoteAddress.equals(it.remoteAddress)
+        && port.equals(it.port)
+        && box.equals(it.box);
+  }
+
+  @Override
+  public int hashCode() {
+    int hash = 31 * device.hashCode() + user.hashCode();
+    hash = 31 * hash + remoteAddress.hashCode();
+    hash = 31 * hash + port.hashCode();
+    hash = 31 * hash + kind.hashCode();
+    hash = 31 * hash + Long.hashCode(number);
+    return 31 * hash + box.hashCode();
   }
 
   private boolean isOfTheKindAt(Place place) {

@@ -281,7 +281,9 @@ public final class ServerNode {
     ServerOptions options = config.options();
     Predicate<InetAddress> isBalancer =
         sender ->
-            options.proxySenders().stream().anyMatch(listed -> listed.contains(Prefix.of(sender)));
+            !options.proxySenders().isEmpty()
+                && options.proxySenders().stream()
+                    .anyMatch(listed -> listed.contains(Prefix.of(sender)));
     return new DevicePorts.Options(
         node.resolve(config.tacacs()),
         node.resolve(config.radius()),

@@ -56,10 +56,12 @@ public final class KeyFit {
   }
 
   /** Whether a device that has changed since the last call is seen not to open. For one thread. */
+  @SuppressWarnings("ReferenceEquality")
   boolean hasMetAForeignSecret() {
     Estate before = sampled;
     sampled = estates.get();
-    return !secretsOf(sampled.devices().notIn(before.devices())).stream().allMatch(this::opens);
+    return sampled.devices() != before.devices()
+        && !secretsOf(sampled.devices().notIn(before.devices())).stream().allMatch(this::opens);
   }
 
   /** Each has the {@link Keyring#ids} of another live server. Silence changes no verdict. */
