@@ -105,6 +105,29 @@ class DrainTest {
   }
 
   @InWorlds
+  void soAreTokensThatAnEarlierHostGaveBack(long seed) {
+    begin(World.threeRegions(seed, Map.of("token_lifetime", "30s")));
+    var signIn = west.signIn(BACKUP);
+    Shell ownExpired = west.connect(signIn, ROUTER);
+    move(WEST, CENTRAL);
+    Shell spent = west.connect(signIn, ROUTER);
+    Shell unspent = west.connect(signIn, SWITCH);
+    Shell expired = west.connect(signIn, SWITCH);
+    move(WEST, WEST);
+    assertThat(west.redeem(spent).isYes()).isTrue();
+
+    move(WEST, EAST);
+    switchOff(WEST);
+
+    for (Shell shell : List.of(spent, unspent)) {
+      assertThat(east.redeem(shell).isYes()).isTrue();
+      assertThat(east.redeem(east.reuse(shell))).isEqualTo(ALREADY_USED);
+    }
+    world.runFor(ofSeconds(35));
+    assertThat(List.of(ownExpired, expired)).map(east::redeem).containsOnly(UNKNOWN_TOKEN);
+  }
+
+  @InWorlds
   void aTokenThatGoesThereAndBackWorksOnce(long seed) {
     begin(World.threeRegions(seed));
     Shell early = west.connect(west.signIn(BACKUP), ROUTER);
