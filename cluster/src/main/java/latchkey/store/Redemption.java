@@ -36,6 +36,15 @@ public record Redemption(
         Optional.of(refusal), tokenId, 0, false, Optional.empty(), 0, NO_ATTRIBUTES, false, "");
   }
 
+  /** No answer for a device: the token went to a region that a drain has since emptied. */
+  static Redemption movedOn() {
+    return refused(Refusal.NO_STORE, "");
+  }
+
+  public boolean hasMovedOn() {
+    return refusal.orElse(null) == Refusal.NO_STORE;
+  }
+
   Redemption withDeposit() {
     return new Redemption(
         refusal, tokenId, privilege, resend, line, freeNumber, attributes, true, origin);

@@ -14,6 +14,7 @@ import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Decision;
 import latchkey.model.Digest;
+import latchkey.model.Drain;
 import latchkey.model.Growth;
 import latchkey.model.Layout;
 import latchkey.model.Line;
@@ -211,6 +212,9 @@ final class Tokens {
       throw new Refused(Refusal.NO_LEASE);
     }
     Unspent token = unspent.get(redeem.hash());
+    if (token == null && forwarded.containsKey(redeem.hash())) {
+      return Redemption.movedOn();
+    }
     // These refusals can never turn out otherwise, so they need no receipt.
     if (token == null || nowMs >= token.expiresAtMs() || wasMisusedBy(token, redeem)) {
       return Redemption.refused(
@@ -241,9 +245,15 @@ final class Tokens {
     return Optional.ofNullable(unspent.get(hash)).map(Unspent::minted);
   }
 
-  /** Null unless another shard has the token now. */
+  /** Null unless the token went to another shard, which has it or knows the way to it. */
   @Nullable Forwarded forwarded(Digest hash) {
-    return forwarded.get(hash);
+    Forwarded to = forwarded.get(hash);
+    return to != null && to.abroad().filter(this::mayBeOff).isPresent() ? null : to;
+  }
+
+  private boolean mayBeOff(Layout.Shard shard) {
+    Drain emptied = mirror.view().drains().emptied();
+    return emptied != null && emptied.region() == shard.region();
   }
 
   /** Gives up the unspent tokens of these devices to that shard. */

@@ -33,6 +33,11 @@ public record Drains(List<Drain> all) {
     return find(Drain::isMoving);
   }
 
+  /** That of the one region, if any, which {@link Drain#hasLeftNothing}. */
+  public @Nullable Drain emptied() {
+    return find(Drain::hasLeftNothing);
+  }
+
   /** Where the region's devices are, or are going. */
   public int destinationOf(int region) {
     Drain drain = of(region);

@@ -14,40 +14,59 @@ import latchkey.store.Redemption;
 
 /**
  * Takes a redemption to the shard that has its token or receipt. That is the one which the token
- * names, unless its region is drained, and may then be switched off. Any shard may be asked, since
- * one that has never had the token changes nothing.
+ * names, unless the way to it leads through a drained region, which may be switched off. Any shard
+ * may be asked, since one that has never had the token changes nothing.
  */
 record TokenSearch(
     Core core, Layout.Shard named, Function<Layout.Shard, CompletableFuture<Redemption>> ask) {
   CompletableFuture<Redemption> from(String device, long deadlineMs) {
     Layout layout = core.around.layout();
     if (layout.keeperOf(named.region(), device) == named.region()) {
-      return ask.apply(named);
+      return askNamed(layout, deadlineMs);
     }
     Layout.Shard likely = layout.homeIn(named.region(), device);
-    return core.failingAfter(
-        deadlineMs - core.loop.monotonicMs(),
-        Refusal.NO_STORE,
+    return until(
+        deadlineMs,
         ask.apply(likely)
-            .thenCompose(it -> isFound(it) ? completedFuture(it) : beyond(likely, layout)));
+            .thenCompose(
+                it -> isFound(it) ? completedFuture(it) : beyond(likely, layout, deadlineMs)));
   }
 
-  /** The token is unknown once the named shard says so, or all shards outside its region do. */
-  private CompletableFuture<Redemption> beyond(Layout.Shard asked, Layout layout) {
-    Drain drain = layout.drains().of(named.region());
-    if (drain == null || !drain.hasLeftNothing()) {
-      return ask.apply(named);
-    }
+  private CompletableFuture<Redemption> beyond(Layout.Shard asked, Layout layout, long deadlineMs) {
+    Drain drain = layout.drains().emptied();
+    return drain != null && drain.region() == named.region()
+        ? askAllBut(asked, layout)
+        : askNamed(layout, deadlineMs);
+  }
+
+  private CompletableFuture<Redemption> askNamed(Layout layout, long deadlineMs) {
+    return ask.apply(named)
+        .thenCompose(
+            it ->
+                it.hasMovedOn()
+                    ? until(deadlineMs, askAllBut(named, layout))
+                    : completedFuture(it));
+  }
+
+  private CompletableFuture<Redemption> until(long deadlineMs, CompletableFuture<Redemption> call) {
+    return core.failingAfter(deadlineMs - core.loop.monotonicMs(), Refusal.NO_STORE, call);
+  }
+
+  /** The token is unknown once the named shard says so, or all outside the emptied region do. */
+  private CompletableFuture<Redemption> askAllBut(Layout.Shard asked, Layout layout) {
+    Drain drain = layout.drains().emptied();
     var result = new CompletableFuture<Redemption>();
     var outside = new ArrayList<CompletableFuture<?>>();
-    outside.add(requireStill(drain));
+    outside.add(drain == null ? failedFuture(new Refused(Refusal.NO_STORE)) : requireStill(drain));
     for (Layout.Shard shard : layout.shards()) {
-      if (shard.region() != named.region() && !shard.equals(asked)) {
+      if ((drain == null || shard.region() != drain.region()) && !shard.equals(asked)) {
         outside.add(ask.apply(shard).thenApply(it -> isFound(it) && result.complete(it)));
       }
     }
     CompletableFuture.allOf(
-            ask.apply(named).thenApply(result::complete),
+            asked.equals(named)
+                ? completedFuture(false)
+                : ask.apply(named).thenApply(it -> !it.hasMovedOn() && result.complete(it)),
             CompletableFuture.allOf(outside.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> result.complete(Redemption.refused(Refusal.UNKNOWN_TOKEN, ""))))
         .whenComplete(
