@@ -25,8 +25,20 @@ A token is unknown once its own shard says so, or once all shards outside its re
 
 - A lost region hands nothing over, so its tokens still get an error.
 - The cost of the copies at the peak has not been measured.
-- West was drained to central, undrained, drained to east and switched off, all within 45 s. 17 redemptions then got an error, 2 of them resends of accepted logins. No token worked twice.
-  The likely cause, from reading alone: central still passes the tokens that it gave back on to west, and nothing leads on from there to east.
+- A server that has yet to see the end of a second drain finds a good token, but answers an expired one with an error.
+
+## A second drain
+
+West was drained to central, undrained, drained to east and switched off, all within 45 s. 17 redemptions then got an error, 2 of them resends of accepted logins. No token worked twice.
+Central still passed the tokens that it had given back on to west, and only west knew the way to east.
+
+| Option | Judgement |
+|---|---|
+| The shard passes the request to west's host | No. A receipt may lie on any shard, and two former hosts would pass it to each other |
+| The server searches for every unknown token while any region is drained | No. A cut region could no longer refuse its own expired tokens (P7) |
+| The shard answers that the token has moved on, and the server then searches | Built |
+
+`faults/regions/round.py DIR twice 36` then served all of 1,850 good redemptions, and all of 1,619 resends agreed.
 
 ## What the runs showed
 
