@@ -40,6 +40,14 @@ Central still passed the tokens that it had given back on to west, and only west
 
 `faults/regions/round.py DIR twice 36` then served all of 1,850 good redemptions, and all of 1,619 resends agreed.
 
+A sweep of `--draining` from 771090001 was stopped after about 900 seeds. Six failed, and each fails in the same way without this change. None has been traced.
+
+| Seeds | Failure |
+|---|---|
+| 771090398 | P7: a cut region answers `no_store` |
+| 771090403, 771090768 | A calm region answers `no_store` |
+| 771090861, 771090886, 771090896 | P2, after a whole shard was wiped or restored: a request is refused as `unknown_token`, and its resend for another reason |
+
 ## What the runs showed
 
 A check from outside on a lab had 11 failed resends before the change, and none after it with the same plan and seed. Errors in a plain drain fell from 30 to 0 of 907.

@@ -40,3 +40,8 @@ Shells that were open when the region died are denied until it is back. A stand-
 
 All 48 were `no_store` while the machine's CPUs were full with the returning region's start. The three examples in the report are shells from before the outage, asked through other regions 10 to 11 s after the launch.
 A store that was still starting would explain them, but that was not confirmed. It has not been run at the peak.
+
+A later run of the same command, just after e7b17b32, **failed** with 554 wrong denials of 123,086, and no wrong permit. 476 were `no_store`, 72 `no_lease` and 6 `overloaded`.
+The four CPUs were full for 35 s from the launch. The logs confirm that the store was still starting: its members elected a leader 7 s after their start, and that leader took 15 s more to catch up with its log of 3,398 entries and 1.4 MB.
+The checker allows 10 s in all. A server of the region opened its ports 14 s before it had a lease, so devices that came back to it were refused.
+Why so short a log took so long has not been profiled. Members do not lower their optimizing compiler's priority as servers do, which is one guess.
