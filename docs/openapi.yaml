@@ -138,7 +138,7 @@ paths:
   /v1/changes:
     post:
       operationId: apply
-      summary: Add, replace and remove principals, devices, roles, grants and platforms, all or nothing. For admins, and for devices the right inventory.
+      summary: Add, replace and remove principals, devices, roles, grants, platforms and upstreams, all or nothing. For admins, and for devices the right inventory.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ChangesRequest"}}}
@@ -357,6 +357,20 @@ paths:
         "200":
           description: The page.
           content: {application/json: {schema: {$ref: "#/components/schemas/GrantPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/upstreams:
+    get:
+      operationId: upstreams
+      summary: One page of the upstreams. For admins, and the right read.
+      parameters:
+        - {$ref: "#/components/parameters/Name"}
+        - {$ref: "#/components/parameters/Snapshot"}
+        - {$ref: "#/components/parameters/After"}
+        - {$ref: "#/components/parameters/Limit"}
+      responses:
+        "200":
+          description: The page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/UpstreamPage"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/platforms:
     get:
@@ -811,11 +825,12 @@ components:
         prune:
           type: array
           description: Lists that are complete in this request. What they lack is removed.
-          items: {type: string, enum: [principals, devices, roles, grants, platforms]}
+          items: {type: string, enum: [principals, devices, roles, grants, platforms, upstreams]}
         confirm_prune: {type: boolean, description: Needed for a prune of more than ten records and a tenth of their list.}
         skipped_devices: {type: array, items: {type: string}, description: Names that a prune leaves alone and warns of.}
         new_device_secret: {type: string, description: The secret of each new device that is given none.}
         platforms: {type: array, items: {$ref: "#/components/schemas/PlatformSpec"}}
+        upstreams: {type: array, items: {$ref: "#/components/schemas/UpstreamSpec"}}
     PrincipalSpec:
       type: object
       description: Secrets that are left out stay as they are.
@@ -869,6 +884,17 @@ components:
         other_addresses: {type: array, items: {type: string}, description: Up to 7 more addresses of the same single device.}
         merge: {type: boolean, default: false, description: "Fields that are left out keep their stored values. Only then may platform and region be left out."}
         keep_groups: {type: array, items: {type: string, enum: [role, site, other]}, description: "In a merge, the stored groups that stay: role-*, site-*, or the rest."}
+        upstream: {type: string, description: The upstream that judges its plain login names. Only an admin may give one.}
+    UpstreamSpec:
+      type: object
+      description: The TACACS+ server that some devices used before. docs/upstreams.md explains each field.
+      required: [name, servers]
+      properties:
+        name: {type: string}
+        servers: {type: array, items: {type: string}}
+        secret: {type: string, description: "If it is left out, the upstream keeps its secret."}
+        proxy_protocol: {type: boolean, default: false}
+        source_addresses: {type: array, items: {type: string}}
     RoleSpec:
       type: object
       required: [name, privilege, rules]
@@ -1011,6 +1037,7 @@ components:
         roles: {type: array, items: {type: string}}
         grants: {type: array, items: {type: string}}
         platforms: {type: array, items: {type: string}}
+        upstreams: {type: array, items: {type: string}}
     ChangeReply:
       type: object
       required: [outcome]
@@ -1053,7 +1080,7 @@ components:
       required: [action, kind, name, fields]
       properties:
         action: {type: string, enum: [add, change, remove]}
-        kind: {type: string, enum: [principal, device, role, grant, platform]}
+        kind: {type: string, enum: [principal, device, role, grant, platform, upstream]}
         name: {type: string}
         fields: {type: array, items: {type: string}}
         before: {$ref: "#/components/schemas/Values"}
@@ -1073,6 +1100,9 @@ components:
         require_message_authenticator: {type: boolean}
         disconnect_port: {type: integer}
         no_fallback: {type: boolean}
+        servers: {type: array, items: {type: string}}
+        proxy_protocol: {type: boolean}
+        source_addresses: {type: array, items: {type: string}}
         other_addresses: {type: array, items: {type: string}}
         privilege: {type: integer}
         rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
@@ -1142,6 +1172,10 @@ components:
       allOf:
         - {$ref: "#/components/schemas/ListReply"}
         - properties: {records: {type: array, items: {$ref: "#/components/schemas/ListedPlatform"}}}
+    UpstreamPage:
+      allOf:
+        - {$ref: "#/components/schemas/ListReply"}
+        - properties: {records: {type: array, items: {$ref: "#/components/schemas/UpstreamSpec"}}}
     LockedPage:
       allOf:
         - {$ref: "#/components/schemas/ListReply"}

@@ -56,6 +56,7 @@ NEEDS = {
     "SshIT": Need(8, 90),
     "AnsibleIT": Need(4, 140),
     "PythonClientIT": Need(4, 60),
+    "UpstreamIT": Need(8, 90),
     "PlatformsIT": Need(8, 60),
     "RightsAndReadsIT": Need(8, 65),
     "AuditIT": Need(8, 55),

@@ -167,6 +167,9 @@ public enum Feature {
   /** The directory lists the servers, and how far the audit records of each have come. */
   SERVER_REGISTER(5),
 
+  /** A device can leave its plain login names to another TACACS+ server. */
+  UPSTREAMS(5),
+
   /** A region's devices can be given a home in another region. */
   DRAINS(5),
   /** A revocation retires every login name that it may hit, and no shard counts shells. */

@@ -55,7 +55,7 @@ final class ApplyCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "LIST",
       description =
-          "Remove the principals, devices, roles, grants or platforms that the files do not name.")
+          "Remove the principals, devices, roles, grants, platforms or upstreams that the files do not name.")
   private List<String> prune = new ArrayList<>();
 
   @Option(names = "--confirm-prune", description = "Let --prune remove much of a list.")

@@ -35,6 +35,7 @@ final class GetCommand implements Callable<Integer> {
     roles,
     grants,
     platforms,
+    upstreams,
     locks
   }
 
@@ -168,6 +169,12 @@ final class GetCommand implements Callable<Integer> {
                           .filter(it -> !it.getKey().matches("name|role|(principal|device)_groups"))
                           .map(it -> it.getKey() + "=" + it.getValue().toString().replace("\"", ""))
                           .collect(joining(" "))));
+      case upstreams ->
+          List.of(
+              named,
+              Column.of("SERVERS", "servers"),
+              Column.of("PROXY", "proxy_protocol"),
+              Column.of("FROM", "source_addresses"));
       case platforms ->
           List.of(
               named,

@@ -37,6 +37,7 @@ public record AuditQuery(
           "grow",
           "drain",
           "undrain",
+          "upstream",
           "invite",
           "list_logins",
           "local_lock",

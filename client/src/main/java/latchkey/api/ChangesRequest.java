@@ -25,9 +25,10 @@ public record ChangesRequest(
     @Nullable Boolean confirmPrune,
     @Nullable List<String> skippedDevices,
     @Nullable String newDeviceSecret,
-    @Nullable List<PlatformSpec> platforms) {
+    @Nullable List<PlatformSpec> platforms,
+    @Nullable List<UpstreamSpec> upstreams) {
 
-  /** With no platforms, and none of the options for a sync of the inventory. */
+  /** With no platforms or upstreams, and none of the options for a sync of the inventory. */
   public ChangesRequest(
       String requestId,
       boolean dryRun,
@@ -49,6 +50,7 @@ public record ChangesRequest(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -63,11 +65,16 @@ public record ChangesRequest(
 
   /** Whether it gives, removes and prunes no other kind of record. */
   public boolean namesOnlyDevices() {
-    Stream<@Nullable List<?>> given = Stream.of(principals, roles, grants, platforms);
+    Stream<@Nullable List<?>> given = Stream.of(principals, roles, grants, platforms, upstreams);
     Stream<@Nullable List<?>> removed =
         remove == null
             ? Stream.empty()
-            : Stream.of(remove.principals(), remove.roles(), remove.grants(), remove.platforms());
+            : Stream.of(
+                remove.principals(),
+                remove.roles(),
+                remove.grants(),
+                remove.platforms(),
+                remove.upstreams());
     return Stream.concat(given, removed).allMatch(list -> list == null || list.isEmpty())
         && (prune == null || prune.stream().allMatch(RecordKind.DEVICE.plural()::equals));
   }

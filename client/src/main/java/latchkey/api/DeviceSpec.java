@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param merge true if the fields that are absent keep their stored values
  * @param keepGroups in a merge, the stored groups that stay beside those given: {@code role} and
  *     {@code site} for those that start with that word and a hyphen, and {@code other} for the rest
+ * @param upstream the one that judges its plain login names; none if absent or empty
  */
 public record DeviceSpec(
     String name,
@@ -32,7 +33,8 @@ public record DeviceSpec(
     @Nullable Boolean noFallback,
     @Nullable List<String> otherAddresses,
     @Nullable Boolean merge,
-    @Nullable List<String> keepGroups) {
+    @Nullable List<String> keepGroups,
+    @Nullable String upstream) {
 
   /** With one address. */
   public DeviceSpec(
@@ -59,6 +61,7 @@ public record DeviceSpec(
         disconnectPort,
         changeSecretBy,
         noFallback,
+        null,
         null,
         null,
         null);
@@ -90,7 +93,8 @@ public record DeviceSpec(
         value,
         otherAddresses,
         merge,
-        keepGroups);
+        keepGroups,
+        upstream);
   }
 
   @Override

@@ -10,7 +10,8 @@ public enum RecordKind {
   DEVICE,
   ROLE,
   GRANT,
-  PLATFORM;
+  PLATFORM,
+  UPSTREAM;
 
   public String word() {
     return name().toLowerCase(Locale.ROOT);

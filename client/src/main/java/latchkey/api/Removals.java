@@ -9,13 +9,14 @@ public record Removals(
     @Nullable List<String> devices,
     @Nullable List<String> roles,
     @Nullable List<String> grants,
-    @Nullable List<String> platforms) {
-  /** With no platforms. */
+    @Nullable List<String> platforms,
+    @Nullable List<String> upstreams) {
+  /** With no platforms or upstreams. */
   public Removals(
       @Nullable List<String> principals,
       @Nullable List<String> devices,
       @Nullable List<String> roles,
       @Nullable List<String> grants) {
-    this(principals, devices, roles, grants, null);
+    this(principals, devices, roles, grants, null, null);
   }
 }

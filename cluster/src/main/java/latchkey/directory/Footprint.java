@@ -51,7 +51,11 @@ public record Footprint(List<Named> records) {
             case Edit.RemoveRole it -> new Named(Kind.ROLE, it.name());
             case Edit.PutGrant it -> new Named(Kind.GRANT, it.grant().name());
             case Edit.RemoveGrant it -> new Named(Kind.GRANT, it.name());
-            case Edit.PutPlatform _, Edit.RemovePlatform _ -> null;
+            case Edit.PutPlatform _,
+                Edit.RemovePlatform _,
+                Edit.PutUpstream _,
+                Edit.RemoveUpstream _ ->
+                null;
           });
     }
   }

@@ -141,6 +141,9 @@ public final class Image {
     List<Edit> platforms =
         estate.platforms().own().values().stream().<Edit>map(Edit.PutPlatform::new).toList();
     cut(platforms, _ -> 1, ROLES_PER_PART, Content.Edits::new);
+    List<Edit> upstreams =
+        estate.upstreams().values().stream().<Edit>map(Edit.PutUpstream::new).toList();
+    cut(upstreams, _ -> 1, ROLES_PER_PART, Content.Edits::new);
     List<Edit> grants =
         estate.policy().grants().values().stream().<Edit>map(Edit.PutGrant::new).toList();
     cut(grants, _ -> 1, RECORDS_PER_PART, Content.Edits::new);

@@ -39,10 +39,11 @@ public final class NameRules {
   }
 
   /**
-   * The name under which all of the principal's tokens work: the plain one, unless it is retired.
+   * The name under which all of the principal's tokens work: the plain one, unless it is retired or
+   * an upstream's.
    */
   public LoginName standingName(String principal, String device) {
-    return isPlainRetired(principal, device)
+    return isPlainRetired(principal, device) || hasAnUpstream(device)
         ? tagged(principal, retaggedAt(principal, device))
         : new LoginName(principal, 0);
   }
@@ -50,24 +51,27 @@ public final class NameRules {
   /** The name that a mint offers on such a device, unless its shard knows better. */
   public LoginName offered(Minted token, Platform platform) {
     String principal = token.signIn().principal();
-    if (platform.lineKind() != LineKind.SHARED) {
+    boolean hasAnUpstream = hasAnUpstream(token.device());
+    if (platform.lineKind() != LineKind.SHARED && !hasAnUpstream) {
       boolean inTwoRegions = platform.lineKind() == LineKind.OWN_PORT && hasCrossed(token.device());
       return inTwoRegions ? standingName(principal, token.device()) : new LoginName(principal, 0);
     }
-    return platform.looksUpBeforeLogin() || !token.namesItsSignIn()
+    return platform.looksUpBeforeLogin()
+            || platform.lineKind() == LineKind.UNASKED
+            || !token.namesItsSignIn()
         ? standingName(principal, token.device())
         : signInName(token);
   }
 
-  /** After a close, both the plain name and the last tagged one are. */
+  /** The last tagged name is one even beside the plain name, as after a close or an upstream. */
   public boolean isStanding(LoginName name, String device) {
     if (name.isPlain()) {
-      return !isPlainRetired(name.principal(), device);
+      return !isPlainRetired(name.principal(), device) && !hasAnUpstream(device);
     }
     long index = retaggedAt(name.principal(), device);
     // An upgrade may reach a mirror just ahead of its salt.
     boolean mayRepeat = Eras.of(retirements.begunAt()) > 0 && retirements.salt().drawnAt() == 0;
-    return index != 0 && !mayRepeat && name.equals(tagged(name.principal(), index));
+    return !mayRepeat && name.equals(tagged(name.principal(), index));
   }
 
   /** Whether a lost history may have used this view's indexes, and so its tags. */
@@ -93,7 +97,7 @@ public final class NameRules {
   /** Whether this token, if nothing else is against it, may be redeemed under the line's name. */
   public boolean takes(Minted token, Line line) {
     LoginName name = line.loginName();
-    if (name.isNumbered()) {
+    if (name.isNumbered() || (name.isPlain() && hasAnUpstream(line.device()))) {
       return false;
     }
     return switch (line.kind()) {
@@ -286,6 +290,12 @@ public final class NameRules {
   private @Nullable Tenure tenureOf(Line line) {
     Device device = view.estate().devices().get(line.device());
     return device == null ? null : retirements.tenures().of(device, line);
+  }
+
+  private boolean hasAnUpstream(String device) {
+    Device record =
+        view.estate().upstreams().isEmpty() ? null : view.estate().devices().get(device);
+    return record != null && record.hasAnUpstream();
   }
 
   private boolean mayAskAboutCommands(Line line) {

@@ -36,7 +36,8 @@ final class NoticeDraft {
             Edit.PutGrant _,
             Edit.RemoveGrant _ ->
             rules.add(edit);
-        case Edit.PutPlatform _, Edit.RemovePlatform _ -> whole = false;
+        case Edit.PutPlatform _, Edit.RemovePlatform _, Edit.PutUpstream _, Edit.RemoveUpstream _ ->
+            whole = false;
         // What these end, they end by the marks that they imply.
         case Edit.PutEnrolment _, Edit.PutKeys _, Edit.ResealCodeSecret _, Edit.ResealDevice _ -> {}
       }
@@ -63,7 +64,8 @@ final class NoticeDraft {
     Device old = base.devices().get(device.name());
     if (old != null
         && Place.of(old).equals(Place.of(device))
-        && old.addresses().equals(device.addresses())) {
+        && old.addresses().equals(device.addresses())
+        && old.upstream().equals(device.upstream())) {
       if (!device.groups().containsAll(old.groups())) {
         regrouped.add(new Notice.Groups(device.name(), device.groups()));
       }

@@ -159,6 +159,9 @@ public final class Authority {
           if (!(edit instanceof Edit.PutDevice || edit instanceof Edit.RemoveDevice)) {
             throw onlyAnAdmin("change anything but devices");
           }
+          if (edit instanceof Edit.PutDevice(Device device) && estate.wouldHandOver(device)) {
+            throw onlyAnAdmin("give an upstream to " + device.name());
+          }
           if (!locked.isEmpty()) {
             displacedBy(edit, estate).forEach(device -> checkNotAmong(locked, device.name()));
           }

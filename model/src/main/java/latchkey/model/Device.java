@@ -16,6 +16,7 @@ import latchkey.wire.Since;
  * @param noFallback it runs no command that a server has not permitted, so it can safely be told to
  *     ask another server
  * @param otherAddresses those that the same box sends from too, as a dual-stack one does
+ * @param upstream the name of the {@link Upstream} that judges its plain login names, or empty
  */
 public record Device(
     String name,
@@ -27,7 +28,8 @@ public record Device(
     boolean requiresMessageAuthenticator,
     int disconnectPort,
     @Since(2) boolean noFallback,
-    @Since(3) List<Prefix> otherAddresses) {
+    @Since(3) List<Prefix> otherAddresses,
+    @Since(5) String upstream) {
   private static final int MAX_OTHER_ADDRESSES = 7;
 
   public Device {
@@ -54,7 +56,7 @@ public record Device(
     }
   }
 
-  /** With one address. */
+  /** With one address, and no upstream. */
   public Device(
       String name,
       Prefix prefix,
@@ -75,7 +77,8 @@ public record Device(
         requiresMessageAuthenticator,
         disconnectPort,
         noFallback,
-        List.of());
+        List.of(),
+        "");
   }
 
   /** Its prefix, and then the others. */
@@ -96,7 +99,8 @@ public record Device(
         requiresMessageAuthenticator,
         disconnectPort,
         noFallback,
-        otherAddresses);
+        otherAddresses,
+        upstream);
   }
 
   Device withSecrets(List<Bytes> sealed) {
@@ -110,7 +114,12 @@ public record Device(
         requiresMessageAuthenticator,
         disconnectPort,
         noFallback,
-        otherAddresses);
+        otherAddresses,
+        upstream);
+  }
+
+  public boolean hasAnUpstream() {
+    return !upstream.isEmpty();
   }
 
   /** A whole network has no one address to send a Disconnect-Request to. */

@@ -55,4 +55,10 @@ public sealed interface Edit {
   /** Removes the operator's own record. A shipped one of that name then applies again. */
   @Since(3)
   record RemovePlatform(String name) implements Edit {}
+
+  @Since(5)
+  record PutUpstream(Upstream upstream) implements Edit {}
+
+  @Since(5)
+  record RemoveUpstream(String name) implements Edit {}
 }

@@ -1,9 +1,11 @@
 package latchkey.model;
 
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.NavigableMap;
 import java.util.function.Predicate;
 import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +20,8 @@ public final class Estate {
           new int[0],
           Map.of(),
           Policy.EMPTY,
-          Lineages.NONE);
+          Lineages.NONE,
+          Collections.emptyNavigableMap());
 
   final Table<Prefix, Device> byPrefix;
 
@@ -32,6 +35,7 @@ public final class Estate {
   private final Table<String, Device> devices;
   private final Policy policy;
   private final Lineages lineages;
+  private final NavigableMap<String, Upstream> upstreams;
 
   Estate(
       Table<String, Account> accounts,
@@ -40,7 +44,9 @@ public final class Estate {
       int[] prefixLengths,
       Map<Platform, Integer> deviceCounts,
       Policy policy,
-      Lineages lineages) {
+      Lineages lineages,
+      NavigableMap<String, Upstream> upstreams) {
+    this.upstreams = upstreams;
     this.lineages = lineages;
     this.accounts = accounts;
     this.devices = devices;
@@ -68,6 +74,11 @@ public final class Estate {
     return policy.platforms();
   }
 
+  /** By name. */
+  public NavigableMap<String, Upstream> upstreams() {
+    return upstreams;
+  }
+
   public int devicesOn(Platform platform) {
     return deviceCounts.getOrDefault(platform, 0);
   }
@@ -77,7 +88,8 @@ public final class Estate {
   }
 
   public Estate with(Lineages next) {
-    return new Estate(accounts, devices, byPrefix, prefixLengths, deviceCounts, policy, next);
+    return new Estate(
+        accounts, devices, byPrefix, prefixLengths, deviceCounts, policy, next, upstreams);
   }
 
   /** Where the device is, or where it was when it was removed. */
@@ -96,6 +108,14 @@ public final class Estate {
       }
     }
     return null;
+  }
+
+  /** Whether this record would give its upstream to a box that is not yet under it. */
+  public boolean wouldHandOver(Device record) {
+    return record.hasAnUpstream()
+        && record.addresses().stream()
+            .map(this::deviceAt)
+            .anyMatch(it -> it == null || !it.upstream().equals(record.upstream()));
   }
 
   /** Whether requests from this address are that device's. */
@@ -189,6 +209,8 @@ public final class Estate {
       case Edit.PutPlatform(PlatformProfile profile) ->
           !profile.equals(platforms().get(profile.name()));
       case Edit.RemovePlatform(String name) -> platforms().own().containsKey(name);
+      case Edit.PutUpstream(Upstream upstream) -> !upstream.equals(upstreams.get(upstream.name()));
+      case Edit.RemoveUpstream(String name) -> upstreams.containsKey(name);
       case Edit.ResealCodeSecret reseal -> !reseal.from().equals(reseal.to());
       case Edit.ResealDevice reseal -> !reseal.from().equals(reseal.to());
     };

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +35,11 @@ public final class EstateEditor {
 
   private final Map<String, PlatformProfile> ownPlatforms;
   private final Map<Platform, Integer> deviceCounts;
+  private final NavigableMap<String, Upstream> upstreams;
+
+  /** Those that were removed, or that a device was put with. */
+  private final Set<String> namedUpstreams = new HashSet<>();
+
   private final Set<Integer> lengths = new TreeSet<>(Comparator.reverseOrder());
 
   /** Devices whose address another still had when they were put. It may yet give it up. */
@@ -66,6 +72,7 @@ public final class EstateEditor {
     this.byPrefix = before.byPrefix.edit();
     this.roles = new TreeMap<>(before.policy().roles());
     this.ownPlatforms = new TreeMap<>(before.platforms().own());
+    this.upstreams = new TreeMap<>(before.upstreams());
     this.deviceCounts = new HashMap<>(before.deviceCounts);
     Arrays.stream(before.prefixLengths).forEach(lengths::add);
   }
@@ -84,6 +91,11 @@ public final class EstateEditor {
       case Edit.RemoveGrant(String name) -> editedGrants.put(name, Optional.empty());
       case Edit.PutPlatform(PlatformProfile profile) -> ownPlatforms.put(profile.name(), profile);
       case Edit.RemovePlatform(String name) -> ownPlatforms.remove(name);
+      case Edit.PutUpstream(Upstream upstream) -> upstreams.put(upstream.name(), upstream);
+      case Edit.RemoveUpstream(String name) -> {
+        upstreams.remove(name);
+        namedUpstreams.add(name);
+      }
       case Edit.ResealCodeSecret reseal -> reseal(reseal);
       case Edit.ResealDevice reseal -> reseal(reseal);
     }
@@ -151,16 +163,32 @@ public final class EstateEditor {
             ? before.platforms()
             : new Platforms(ownPlatforms);
     checkUsesOf(platforms);
+    Table<String, Device> allDevices = devices.done();
+    checkUpstreamsOf(allDevices);
     return new Estate(
         allAccounts,
-        devices.done(),
+        allDevices,
         byPrefix.done(),
         lengths.stream().mapToInt(Integer::intValue).toArray(),
         Map.copyOf(deviceCounts),
         roles.equals(policy.roles()) && keepsGrants && platforms == policy.platforms()
             ? policy
             : new Policy(roles, grants, platforms),
-        before.lineages());
+        before.lineages(),
+        Collections.unmodifiableNavigableMap(new TreeMap<>(upstreams)));
+  }
+
+  private void checkUpstreamsOf(Table<String, Device> all) {
+    if (upstreams.keySet().containsAll(namedUpstreams)) {
+      return;
+    }
+    all.values()
+        .filter(it -> it.hasAnUpstream() && !upstreams.containsKey(it.upstream()))
+        .min(Comparator.comparing(Device::name))
+        .ifPresent(
+            it -> {
+              throw conflict("Device " + it.name() + " needs upstream " + it.upstream() + ".");
+            });
   }
 
   private void checkIdentitiesIn(Table<String, Account> all) {
@@ -318,6 +346,9 @@ public final class EstateEditor {
   private void put(Device device) {
     if (sieve.mayMatter(device)) {
       editedDevices.add(device.name());
+    }
+    if (device.hasAnUpstream()) {
+      namedUpstreams.add(device.upstream());
     }
     Device old = devices.put(device.name(), device);
     if (old != null) {

@@ -107,7 +107,8 @@ public final class PackedEstate {
         lengths.stream().mapToInt(Integer::intValue).toArray(),
         Map.copyOf(counts),
         rest.policy(),
-        rest.lineages());
+        rest.lineages(),
+        rest.upstreams());
   }
 
   private List<Packed> bucketsOf(Of table) {

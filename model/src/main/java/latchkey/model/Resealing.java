@@ -10,7 +10,7 @@ import latchkey.wire.Bytes;
 /**
  * What it takes to have every secret of an estate sealed by a keyring's first key.
  *
- * @param edits one for each engineer and device that another key sealed
+ * @param edits one for each engineer, device and upstream that another key sealed
  * @param unchanged how many need none
  */
 public record Resealing(List<Edit> edits, int unchanged) {
@@ -38,6 +38,13 @@ public record Resealing(List<Edit> edits, int unchanged) {
                       .map(each -> again(keyring, Purpose.DEVICE_SECRET, each, device.name()))
                       .toList());
       all.add(new Edit.ResealDevice(device.name(), device.sealedSecrets(), resealed));
+    }
+    for (Upstream old : estate.upstreams().values()) {
+      all.add(
+          new Edit.PutUpstream(
+              old.withSecret(
+                  old.sealedSecret()
+                      .map(it -> again(keyring, Purpose.DEVICE_SECRET, it, old.name())))));
     }
     List<Edit> needed = all.stream().filter(estate::differs).toList();
     return new Resealing(needed, all.size() - needed.size());

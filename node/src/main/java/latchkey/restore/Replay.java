@@ -173,6 +173,12 @@ public final class Replay {
               .values()
               .filter(device -> device.platform().label().equals(name))
               .forEach(device -> lock(Subject.device(device.name()), "its platform is an old one"));
+      case UPSTREAM ->
+          estate
+              .devices()
+              .values()
+              .filter(device -> device.upstream().equals(name))
+              .forEach(device -> lock(Subject.device(device.name()), "its upstream is an old one"));
       case GRANT -> removeGrants(grant -> grant.name().equals(name));
       case ROLE -> removeGrants(grant -> grant.role().equals(name));
     }

@@ -8,7 +8,8 @@ public sealed interface Body
         AuthorizationRequest,
         AuthorizationReply,
         AccountingRequest,
-        AccountingReply {
+        AccountingReply,
+        Verbatim {
   /**
    * The body as it is sent, before obfuscation.
    *

@@ -2,6 +2,7 @@ package latchkey.tacacs;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One known device, and the decisions on its requests. No method may block. A future may complete
@@ -17,6 +18,11 @@ public interface Client {
   /** The device as it is to a request that this one of its keys opened. */
   default Client under(byte[] key) {
     return this;
+  }
+
+  /** Null unless another server judges some of its users. */
+  default @Nullable Relay relay() {
+    return null;
   }
 
   /** Whether data in an ASCII START is the password. RFC 8907 §5.4.2.1 says to ignore it. */

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import latchkey.tacacs.AuthenticationReply.Status;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +32,19 @@ final class Exchanges {
   /** With the longest user name, port and remote address. */
   private static final long PROMPT_BYTES = 2048;
 
-  private record Prompt(Dialogue.Asking asking, int nextSequence, byte[] key, long expiresMs) {}
+  /** A relayed login counts as at a prompt from its start, since any reply may be one. */
+  private record Prompt(
+      Dialogue.Asking asking,
+      int nextSequence,
+      byte[] key,
+      long expiresMs,
+      Relay.@Nullable Login relayed) {
+    void end() {
+      if (relayed != null) {
+        relayed.close();
+      }
+    }
+  }
 
   private record Opened(Body body, byte[] key) {}
 
@@ -65,7 +79,9 @@ final class Exchanges {
 
   void dropPromptsDueBy(long monotonicMs) {
     if (hasPrompts()) {
-      prompts.values().removeIf(prompt -> prompt.expiresMs() <= monotonicMs);
+      Predicate<Prompt> isDue = prompt -> prompt.expiresMs() <= monotonicMs;
+      prompts.values().stream().filter(isDue).forEach(Prompt::end);
+      prompts.values().removeIf(isDue);
     }
   }
 
@@ -85,13 +101,13 @@ final class Exchanges {
     if (alone
         && request.body() instanceof AccountingRequest record
         && client.shouldMoveOn(record)) {
-      var _ = started(() -> ask(header, request, client));
+      var _ = started(() -> askOrPassOn(packet, request, client));
       return;
     }
     await(
         header,
         request.key(),
-        isFull(header.type()) ? shed(header) : started(() -> ask(header, request, client)));
+        isFull(header.type()) ? shed(header) : started(() -> askOrPassOn(packet, request, client)));
   }
 
   /** Takes the answer to a prompt. One that comes too late or out of turn fails its login only. */
@@ -101,21 +117,46 @@ final class Exchanges {
       throw new MalformedPacketException("a packet is out of sequence");
     }
     Prompt prompt = prompts.remove(header.sessionId());
+    boolean passedOn = false;
+    try {
+      passedOn = resume(packet, client, prompt);
+    } finally {
+      if (prompt != null && !passedOn) {
+        prompt.end();
+      }
+    }
+  }
+
+  /** Returns whether the answer went on to another server. */
+  private boolean resume(Packet packet, Client client, @Nullable Prompt prompt)
+      throws MalformedPacketException {
+    Header header = packet.header();
     Opened request = openWithAny(packet, prompt == null ? client.keys() : List.of(prompt.key()));
     if (!(request.body() instanceof AuthenticationContinue answer) || answer.abort()) {
-      return;
+      return false;
     }
     if (prompt == null || prompt.nextSequence() != header.sequence()) {
       reply(header, request.key(), undecided(header, "No prompt is open."));
-      return;
+      return false;
     }
     byte[] key = request.key();
     if (client.keys().stream().noneMatch(it -> MessageDigest.isEqual(it, key))) {
       reply(header, key, undecided(header, "Wrong key."));
-      return;
+      return false;
+    }
+    Relay relay = client.relay();
+    Relay.Login relayed = prompt.relayed();
+    Caller caller = prompt.asking().caller();
+    if (relayed != null && relay != null && relay.mayPassOn(caller, answer.typed())) {
+      await(
+          header,
+          key,
+          started(() -> passOn(header, key, caller, relayed, Verbatim.of(packet, key, answer))));
+      return true;
     }
     Dialogue next = prompt.asking().answer(answer.typed());
     await(header, key, started(() -> proceed(header, key, next, client.under(key))));
+    return false;
   }
 
   /** If no key opens the packet, this tells the device and throws (RFC 8907 §4.5). */
@@ -156,6 +197,61 @@ final class Exchanges {
     return completedFuture(undecided(header, "Too many open requests on this connection."));
   }
 
+  private CompletableFuture<? extends Body> askOrPassOn(
+      Packet packet, Opened request, Client client) {
+    Header header = packet.header();
+    Relay relay = client.relay();
+    if (relay == null || header.version() > Header.VERSION_ONE) {
+      return ask(header, request, client);
+    }
+    Verbatim whole = Verbatim.of(packet, request.key(), request.body());
+    if (request.body() instanceof AccountingRequest record && record.hasValidFlags()) {
+      relay.copy(whole.masked(relay::masked));
+    }
+    return switch (request.body()) {
+      case AuthenticationStart start
+          when !asksForAUser(start) && relay.mayPassOn(start.caller(), start.data()) ->
+          passOn(header, request.key(), start.caller(), relay.logIn(start.caller()), whole);
+      case AuthorizationRequest asked when relay.takes(asked.caller().user()) ->
+          inTime(relay.authorize(asked, whole.masked(relay::masked)), asked, client);
+      default -> ask(header, request, client);
+    };
+  }
+
+  /** Until it has a name, nobody knows whose login it is. */
+  private static boolean asksForAUser(AuthenticationStart start) {
+    return start.caller().user().isEmpty()
+        && Dialogue.begin(start, false) instanceof Dialogue.Asking;
+  }
+
+  private CompletableFuture<Body> passOn(
+      Header header, byte[] key, Caller caller, Relay.Login login, Verbatim request) {
+    Prompt prompt = openPrompt(header, key, new Dialogue.Asking(caller, 1), login);
+    return login
+        .send(request)
+        .whenCompleteAsync(
+            (reply, _) -> {
+              if (!(reply instanceof Verbatim theirs && theirs.isPrompt())) {
+                prompts.remove(header.sessionId(), prompt);
+                login.close();
+              }
+            },
+            transport);
+  }
+
+  private Prompt openPrompt(
+      Header header, byte[] key, Dialogue.Asking asking, Relay.@Nullable Login relayed) {
+    var prompt =
+        new Prompt(
+            asking, header.sequence() + 2, key, transport.monotonicMs() + PROMPT_MS, relayed);
+    prompts = prompts.isEmpty() ? new TreeMap<>() : prompts;
+    Prompt replaced = prompts.put(header.sessionId(), prompt);
+    if (replaced != null) {
+      replaced.end();
+    }
+    return prompt;
+  }
+
   private CompletableFuture<? extends Body> ask(Header header, Opened request, Client client) {
     if (header.version() > Header.VERSION_ONE) {
       return completedFuture(undecided(header, "This minor version is not supported."));
@@ -171,7 +267,7 @@ final class Exchanges {
     };
   }
 
-  private CompletableFuture<AuthenticationReply> proceed(
+  private CompletableFuture<? extends Body> proceed(
       Header header, byte[] key, Dialogue dialogue, Client client) {
     return switch (dialogue) {
       case Dialogue.Complete(Caller caller, String password) ->
@@ -181,9 +277,17 @@ final class Exchanges {
         yield completedFuture(new AuthenticationReply(Status.FAIL, reason));
       }
       case Dialogue.Asking asking -> {
-        long expiresMs = transport.monotonicMs() + PROMPT_MS;
-        prompts = prompts.isEmpty() ? new TreeMap<>() : prompts;
-        prompts.put(header.sessionId(), new Prompt(asking, header.sequence() + 2, key, expiresMs));
+        Relay relay = client.relay();
+        Caller caller = asking.caller();
+        if (relay != null && !caller.user().isEmpty() && relay.mayPassOn(caller, "")) {
+          yield passOn(
+              header,
+              key,
+              caller,
+              relay.logIn(caller),
+              Verbatim.of(AuthenticationStart.ascii(caller, "")));
+        }
+        openPrompt(header, key, asking, null);
         yield completedFuture(asking.prompt());
       }
     };

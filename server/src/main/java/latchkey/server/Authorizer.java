@@ -42,6 +42,7 @@ public final class Authorizer {
   private final Naming naming;
   private final CountedExecs counted;
   private final Pauses pauses;
+  private final UpstreamGuard upstreamGuard;
   private final Map<Layout.Shard, LineReads> reads = new ConcurrentHashMap<>();
   private final LongAdder permits = new LongAdder();
 
@@ -49,6 +50,7 @@ public final class Authorizer {
     this.core = core;
     this.cache = cache;
     naming = new Naming(core);
+    upstreamGuard = new UpstreamGuard(core, this::readsOf);
     counted = new CountedExecs(core, cache);
     pauses = new Pauses(core.loop);
   }
@@ -90,6 +92,10 @@ public final class Authorizer {
 
   public long permits() {
     return permits.sum();
+  }
+
+  public UpstreamGuard upstreamGuard() {
+    return upstreamGuard;
   }
 
   LineCache cache() {
@@ -314,7 +320,7 @@ public final class Authorizer {
                                     caughtUp ? Refusal.BARRED : Refusal.NO_LEASE)));
   }
 
-  private static Authorization byRules(@Nullable Rights rights, @Nullable String command) {
+  static Authorization byRules(@Nullable Rights rights, @Nullable String command) {
     if (rights == null) {
       return new Authorization.Deny(Refusal.NO_ROLE);
     }

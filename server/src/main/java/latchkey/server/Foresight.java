@@ -117,7 +117,7 @@ final class Foresight {
     return estate().privilege(principal, device, Occasion.at(lease.timeMs())) == Policy.NO_ROLE;
   }
 
-  private static @Nullable Refusal lockIn(Marks marks, String principal, String device) {
+  static @Nullable Refusal lockIn(Marks marks, String principal, String device) {
     if (marks.lockOn(Subject.principal(principal)) != 0) {
       return Refusal.LOCKED;
     }

@@ -11,8 +11,10 @@ import latchkey.audit.disk.JournalFuzzer;
 import latchkey.feed.ImageFuzzer;
 import latchkey.link.FrameFuzzer;
 import latchkey.model.LoginNameFuzzer;
+import latchkey.model.UpstreamServerFuzzer;
 import latchkey.radius.ResponderFuzzer;
 import latchkey.server.snapshot.SnapshotFuzzer;
+import latchkey.tacacs.CallFuzzer;
 import latchkey.tacacs.ConnectionFuzzer;
 import latchkey.tacacs.ProxyHeaderFuzzer;
 import latchkey.wire.MessageFuzzer;
@@ -38,6 +40,8 @@ class FuzzTest {
       classes = {
         ConnectionFuzzer.class,
         ProxyHeaderFuzzer.class,
+        CallFuzzer.class,
+        UpstreamServerFuzzer.class,
         ResponderFuzzer.class,
         LoginNameFuzzer.class,
         FrameFuzzer.class,

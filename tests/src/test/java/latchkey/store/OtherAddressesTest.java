@@ -328,7 +328,8 @@ class OtherAddressesTest {
         true,
         0,
         false,
-        addresses.subList(1, addresses.size()));
+        addresses.subList(1, addresses.size()),
+        "");
   }
 
   private void found(int level) {

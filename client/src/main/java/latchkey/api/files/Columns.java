@@ -109,6 +109,7 @@ final class Columns {
     region(row).ifPresent(region -> device.put("region", region));
     cell(row, "requiremessageauthenticator")
         .ifPresent(text -> device.put("require_message_authenticator", truth(text)));
+    cell(row, "upstream").ifPresent(text -> device.put("upstream", text));
     cell(row, "nofallback").ifPresent(text -> device.put("no_fallback", truth(text)));
     Stream.concat(
             cell(row, "groups").stream().flatMap(BETWEEN_GROUPS::splitAsStream),
@@ -125,6 +126,9 @@ final class Columns {
     }
     if (names.contains("requiremessageauthenticator")) {
       device.put("require_message_authenticator", "true");
+    }
+    if (names.contains("upstream")) {
+      device.put("upstream", "");
     }
     if (names.contains("nofallback")) {
       device.put("no_fallback", "false");

@@ -27,6 +27,7 @@ import latchkey.api.Removals;
 import latchkey.api.RoleSpec;
 import latchkey.api.ShapeErrors;
 import latchkey.api.Slugs;
+import latchkey.api.UpstreamSpec;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -147,12 +148,14 @@ public final class EstateFiles {
             list("/remove/devices", String.class),
             list("/remove/roles", String.class),
             list("/remove/grants", String.class),
-            unlessEmpty(list("/remove/platforms", String.class))),
+            unlessEmpty(list("/remove/platforms", String.class)),
+            unlessEmpty(list("/remove/upstreams", String.class))),
         prune,
         confirmPrune ? true : null,
         prune.isEmpty() || skippedNames.isEmpty() ? null : skippedNames,
         newDeviceSecret,
-        unlessEmpty(list("/platforms", PlatformSpec.class)));
+        unlessEmpty(list("/platforms", PlatformSpec.class)),
+        unlessEmpty(list("/upstreams", UpstreamSpec.class)));
   }
 
   /** The flaw as {@code FILE:LINE: what is wrong}. */
@@ -197,6 +200,7 @@ public final class EstateFiles {
           case ROLE -> RoleSpec.class;
           case GRANT -> GrantSpec.class;
           case PLATFORM -> PlatformSpec.class;
+          case UPSTREAM -> UpstreamSpec.class;
         };
     try {
       append("/" + kind.plural(), Json.bind(record, shape), origin);

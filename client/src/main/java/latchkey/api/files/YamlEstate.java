@@ -37,7 +37,7 @@ final class YamlEstate {
 
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
   private static final Set<String> NULLS = Set.of("", "~", "null", "Null", "NULL");
-  private static final String LISTS = "principals, devices, roles, grants and platforms";
+  private static final String LISTS = "principals, devices, roles, grants, platforms and upstreams";
   private static final List<String> KNOWN_NAMES =
       List.of(
           "principals",
@@ -45,6 +45,7 @@ final class YamlEstate {
           "roles",
           "grants",
           "platforms",
+          "upstreams",
           "remove",
           "name",
           "address",

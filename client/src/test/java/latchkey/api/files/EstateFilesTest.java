@@ -193,7 +193,7 @@ class EstateFilesTest {
             "a.yaml:5: There is no field 'rule' here. The fields are attributes, name, privilege, rules.",
             "a.yaml:7: A principal is a set of named fields, such as 'name: ...'.",
             "a.yaml:8: 'groups' must be a list.",
-            "a.yaml:9: There is no list 'device'. Use principals, devices, roles, grants and platforms, or remove.");
+            "a.yaml:9: There is no list 'device'. Use principals, devices, roles, grants, platforms and upstreams, or remove.");
   }
 
   @Test
@@ -488,6 +488,7 @@ class EstateFilesTest {
         null,
         null,
         true,
+        null,
         null);
   }
 }

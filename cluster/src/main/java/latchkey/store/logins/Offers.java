@@ -64,7 +64,9 @@ public record Offers(EntryTable table, View view) {
 
   /** Whether its record is as the manual of 0.4.0 had it, before there was {@code linux-radius}. */
   private static boolean mayBeAStockSshd(Device device) {
-    return device.platform().looksUpBeforeLogin() && !device.requiresMessageAuthenticator();
+    return device.platform().looksUpBeforeLogin()
+        && !device.requiresMessageAuthenticator()
+        && !device.hasAnUpstream();
   }
 
   private @Nullable RadiusHost hostOf(String device) {

@@ -16,7 +16,7 @@ public record StandInOffers(LoginBook book, long nowMs) {
   public LoginName nameFor(Minted token, Device device, int region) {
     Judge judge = book.judge(nowMs);
     if (!device.platform().mayAskAboutCommands()) {
-      return new LoginName(token.signIn().principal(), 0);
+      return judge.view().names().offered(token, device.platform());
     }
     LoginName name = judge.view().names().signInName(token).heldIn(region);
     if (device.platform().looksUpBeforeLogin()) {

@@ -38,6 +38,7 @@ import latchkey.model.Refused;
 import latchkey.model.Rights;
 import latchkey.model.Role;
 import latchkey.model.Subject;
+import latchkey.model.Upstream;
 import latchkey.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
@@ -89,11 +90,13 @@ final class ChangePlan {
                 request.roles(),
                 request.grants(),
                 request.platforms(),
+                request.upstreams(),
                 removals.principals(),
                 removals.devices(),
                 removals.roles(),
                 removals.grants(),
-                removals.platforms())
+                removals.platforms(),
+                removals.upstreams())
             .mapToLong(list -> list == null ? 0 : list.size())
             .sum());
     put(request, specs);
@@ -125,14 +128,16 @@ final class ChangePlan {
     return edits;
   }
 
-  /** The edit of a platform bears on the checks of devices and roles too. */
+  /** The edit of a platform or an upstream bears on the checks of devices and roles too. */
   Footprint footprint() {
     if (edits.stream()
-        .anyMatch(it -> it instanceof Edit.PutPlatform || it instanceof Edit.RemovePlatform)) {
+            .anyMatch(it -> it instanceof Edit.PutPlatform || it instanceof Edit.RemovePlatform)
+        || !names(RecordKind.UPSTREAM).isEmpty()) {
       return Footprint.EVERYTHING;
     }
     var records = new ArrayList<Footprint.Named>();
-    for (RecordKind kind : EnumSet.complementOf(EnumSet.of(RecordKind.PLATFORM))) {
+    for (RecordKind kind :
+        EnumSet.complementOf(EnumSet.of(RecordKind.PLATFORM, RecordKind.UPSTREAM))) {
       var same = Footprint.Kind.valueOf(kind.name());
       if (prunedKinds.contains(kind)) {
         records.add(Footprint.Named.many(same));
@@ -173,6 +178,7 @@ final class ChangePlan {
     List<String> dead = given.stream().filter(marks::isRevokedForGood).map(Subject::id).toList();
     var all = new ArrayList<>(warnings.in(after, dead));
     all.addAll(NameWarnings.in(after, edits));
+    all.addAll(UpstreamSpecs.warnings(before, after));
     all.addAll(policyWarnings);
     all.addAll(removalWarnings);
     return differences.diff(all, revoked);
@@ -217,7 +223,15 @@ final class ChangePlan {
               at);
           edits.add(new Edit.PutPlatform(platforms.add(spec)));
         });
-    // A flaw in a platform would be reported again for each of its devices.
+    flaws.each(
+        "/upstreams",
+        request.upstreams(),
+        (spec, at) -> {
+          Upstream upstream = specs.upstreams().upstream(spec, before, request.newDeviceSecret());
+          claim(RecordKind.UPSTREAM, upstream.name(), at);
+          edits.add(new Edit.PutUpstream(upstream));
+        });
+    // A flaw in either would be reported again for each of its devices.
     flaws.rejectIfAny();
     flaws.each(
         "/principals",
@@ -350,6 +364,11 @@ final class ChangePlan {
         throw Refused.invalid("The device at " + other + " has the same address.");
       }
     }
+    if (device.hasAnUpstream()
+        && !names(RecordKind.UPSTREAM).containsKey(device.upstream())
+        && !before.upstreams().containsKey(device.upstream())) {
+      throw Refused.invalid("There is no upstream " + device.upstream() + ".");
+    }
     edits.add(new Edit.PutDevice(device));
   }
 
@@ -434,6 +453,10 @@ final class ChangePlan {
         "/remove/platforms",
         removals.platforms(),
         (name, at) -> remove(RecordKind.PLATFORM, Names.label("platform", name), at));
+    flaws.each(
+        "/remove/upstreams",
+        removals.upstreams(),
+        (name, at) -> remove(RecordKind.UPSTREAM, Names.label("upstream", name), at));
   }
 
   private void remove(RecordKind kind, String name, String at) {
@@ -445,6 +468,7 @@ final class ChangePlan {
           case ROLE -> new Edit.RemoveRole(name);
           case GRANT -> new Edit.RemoveGrant(name);
           case PLATFORM -> new Edit.RemovePlatform(name);
+          case UPSTREAM -> new Edit.RemoveUpstream(name);
         };
     edits.add(removal);
     if (!before.differs(removal)) {
@@ -458,7 +482,7 @@ final class ChangePlan {
             .orElseThrow(
                 () ->
                     Refused.invalid(
-                        "What can be pruned is principals, devices, roles, grants and platforms."));
+                        "What can be pruned is principals, devices, roles, grants, platforms and upstreams."));
     if (names(kind).values().stream().allMatch(at -> at.startsWith("/remove"))) {
       throw Refused.invalid("No " + list + " are given, so pruning would remove them all.");
     }
@@ -476,6 +500,7 @@ final class ChangePlan {
           case ROLE -> before.policy().roles().keySet().stream();
           case GRANT -> before.policy().writtenGrants().keySet().stream();
           case PLATFORM -> before.platforms().own().keySet().stream();
+          case UPSTREAM -> before.upstreams().keySet().stream();
         };
     List<String> present = stored.sorted().toList();
     Set<String> skipped =

@@ -44,7 +44,8 @@ final class DeviceMerge {
         requireNonNullElse(given.noFallback(), stored.noFallback()),
         requireNonNullElseGet(given.otherAddresses(), () -> otherAddresses(given, stored)),
         null,
-        null);
+        null,
+        requireNonNullElse(given.upstream(), stored.upstream()));
   }
 
   private static List<String> groups(

@@ -60,7 +60,7 @@ final class DeviceSecrets {
         .isPresent();
   }
 
-  private Bytes seal(String secret, List<Bytes> stored) {
+  Bytes seal(String secret, List<Bytes> stored) {
     byte[] bytes = secret.getBytes(UTF_8);
     if (bytes.length == 0 || bytes.length > MAX_BYTES) {
       throw Refused.invalid("A secret has 1 to " + MAX_BYTES + " bytes.");

@@ -24,6 +24,7 @@ final class Differences {
     this.names = names;
     compare(Shape.PRINCIPAL, before.accounts()::get, after.accounts()::get);
     compare(Shape.PLATFORM, before.platforms()::get, after.platforms()::get);
+    compare(Shape.UPSTREAM, before.upstreams()::get, after.upstreams()::get);
     compare(Shape.ROLE, before.policy().roles()::get, after.policy().roles()::get);
     compare(Shape.GRANT, before.policy().grants()::get, after.policy().grants()::get);
     compare(Shape.DEVICE, before.devices()::get, after.devices()::get);

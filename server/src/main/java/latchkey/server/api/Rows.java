@@ -113,6 +113,7 @@ final class Rows {
               .map(it -> with(status(it, enforced), Shape.DEVICE.shown(it.name(), it)));
       case ROLE -> chosen(Shape.ROLE, estate.policy().roles(), choice, after);
       case GRANT -> chosen(Shape.GRANT, estate.policy().writtenGrants(), choice, after);
+      case UPSTREAM -> chosen(Shape.UPSTREAM, estate.upstreams(), choice, after);
       case PLATFORM -> platforms(estate.platforms(), choice, after);
     };
   }

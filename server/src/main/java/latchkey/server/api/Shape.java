@@ -19,6 +19,7 @@ import latchkey.model.Names;
 import latchkey.model.PlatformProfile;
 import latchkey.model.Prefix;
 import latchkey.model.Role;
+import latchkey.model.Upstream;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of one kind of record, as the API names and writes them. */
@@ -33,7 +34,7 @@ record Shape<T>(RecordKind kind, List<Field<T>> fields) {
   /**
    * Its value is fit for a request's JSON.
    *
-   * @param rare it is a list or a map that a whole record leaves out if it is empty
+   * @param rare it is a list, a map or a text that a whole record leaves out if it is empty
    */
   record Shown<T>(String name, Function<T, ?> value, boolean rare) implements Field<T> {
     Shown(String name, Function<T, ?> value) {
@@ -56,7 +57,7 @@ record Shape<T>(RecordKind kind, List<Field<T>> fields) {
   /** Whether the record lacks a secret or a rare field. */
   boolean isLeftOut(Field<T> field, T record) {
     return !(field instanceof Shown<T> shown && !shown.rare())
-        && List.of(List.of(), Map.of()).contains(field.value().apply(record));
+        && List.of(List.of(), Map.of(), "").contains(field.value().apply(record));
   }
 
   /** Its value is only ever compared. It is an empty list if the record has none. */
@@ -103,7 +104,20 @@ record Shape<T>(RecordKind kind, List<Field<T>> fields) {
               new Shown<>("no_fallback", Device::noFallback),
               new Shown<>(
                   "other_addresses",
-                  device -> device.otherAddresses().stream().map(Prefix::toString).toList())));
+                  device -> device.otherAddresses().stream().map(Prefix::toString).toList()),
+              new Shown<>("upstream", Device::upstream, true)));
+
+  static final Shape<Upstream> UPSTREAM =
+      new Shape<>(
+          RecordKind.UPSTREAM,
+          List.of(
+              new Shown<>("servers", it -> it.servers().stream().map(Object::toString).toList()),
+              new Secret<>("secret", it -> it.sealedSecret().stream().toList()),
+              new Shown<>("proxy_protocol", it -> it.sealedSecret().isEmpty()),
+              new Shown<>(
+                  "source_addresses",
+                  it -> it.sourceAddresses().stream().map(Prefix::toString).toList(),
+                  true)));
 
   static final Shape<Role> ROLE =
       new Shape<>(

@@ -34,6 +34,7 @@ import latchkey.model.Keyring;
 import latchkey.model.Layout;
 import latchkey.model.Mark;
 import latchkey.model.Names;
+import latchkey.model.Platform;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
 import latchkey.model.Refusal;
@@ -250,17 +251,23 @@ final class Specs {
     if (!others.isEmpty() && !Feature.OTHER_ADDRESSES.isOnAt(level)) {
       throw Refused.invalid("A second address needs feature level 3. Run: latchkey upgrade");
     }
+    Platform platform = platforms.named(required(spec.platform(), "platform"));
     return new Device(
         required(spec.name(), "name"),
         prefix(required(spec.address(), "address")),
-        platforms.named(required(spec.platform(), "platform")),
+        platform,
         region,
         groups(spec.groups(), "groups"),
         deviceSecrets.of(spec, storedSecrets, secretForNew),
         requireNonNullElse(spec.requireMessageAuthenticator(), true),
         requireNonNullElse(spec.disconnectPort(), 0),
         noFallback,
-        others.stream().map(Specs::prefix).toList());
+        others.stream().map(Specs::prefix).toList(),
+        upstreams().ofADevice(spec.upstream(), platform));
+  }
+
+  UpstreamSpecs upstreams() {
+    return new UpstreamSpecs(deviceSecrets, level);
   }
 
   /** An interface's address with its mask would make every neighbour pass for this device. */

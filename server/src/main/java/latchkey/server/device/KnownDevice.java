@@ -143,8 +143,12 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
                     activity.attributes()));
     Logins logins = broker.logins();
     return switch (activity.kind()) {
+      // An upstream's shell is no login here, and a mark must not bar its line.
       case START ->
-          allOf(kept, shellRecords.ask(() -> logins.shellStarted(asker, activity.shellRecord())));
+          device.hasAnUpstream() && asker.line().number() == 0
+              ? kept
+              : allOf(
+                  kept, shellRecords.ask(() -> logins.shellStarted(asker, activity.shellRecord())));
       case STOP ->
           allOf(kept, shellRecords.ask(() -> logins.shellStopped(asker, activity.shellRecord())));
       case RESTART ->

@@ -28,6 +28,8 @@ import latchkey.tacacs.AuthorizationReply;
 import latchkey.tacacs.AuthorizationRequest;
 import latchkey.tacacs.Caller;
 import latchkey.tacacs.Client;
+import latchkey.tacacs.Relay;
+import org.jspecify.annotations.Nullable;
 
 /** Answers one device's TACACS+ requests from the broker. */
 final class TacacsDevice extends KnownDevice implements Client {
@@ -41,6 +43,7 @@ final class TacacsDevice extends KnownDevice implements Client {
 
   private final Wording wording;
   private final Reference<Estate> foundIn;
+  private final @Nullable UpstreamRelay relay;
 
   TacacsDevice(
       Port port,
@@ -52,12 +55,23 @@ final class TacacsDevice extends KnownDevice implements Client {
     super(port, device, profile, address, keys);
     this.wording = profile.wording();
     this.foundIn = foundIn;
+    relay =
+        device.hasAnUpstream()
+            ? new UpstreamRelay(this, address, port.serversOf(device.upstream()))
+            : null;
   }
 
   private TacacsDevice(TacacsDevice same, byte[] key) {
     super(same, key);
     wording = same.wording;
     foundIn = same.foundIn;
+    relay =
+        same.relay == null ? null : new UpstreamRelay(this, same.relay.box(), same.relay.servers());
+  }
+
+  @Override
+  public @Nullable Relay relay() {
+    return relay;
   }
 
   @Override
@@ -104,16 +118,10 @@ final class TacacsDevice extends KnownDevice implements Client {
   public CompletableFuture<AuthorizationReply> authorize(AuthorizationRequest request) {
     Asker asker = asker(request.caller());
     Arguments arguments = request.arguments();
-    if (!wording.authorizes(arguments.first("service"))
-        || !arguments.allOf("service", wording::authorizes)) {
-      return unsupported(asker, request, "Only shells and their commands are authorized.");
-    }
     String command = commandIn(arguments);
-    if (!command.isEmpty() && !device.platform().mayAskAboutCommands()) {
-      return unsupported(
-          asker,
-          request,
-          "This device's platform has 'line: unasked', but it asks about commands.");
+    String objection = objectionTo(arguments, command);
+    if (objection != null) {
+      return unsupported(asker, request, objection);
     }
     return command.isEmpty()
         ? reply(
@@ -130,7 +138,18 @@ final class TacacsDevice extends KnownDevice implements Client {
         .seemsGood(asker(request.caller()), command.isEmpty() ? null : command);
   }
 
-  private String commandIn(Arguments arguments) {
+  /** Why no policy could permit this; or null. */
+  @Nullable String objectionTo(Arguments arguments, String command) {
+    if (!wording.authorizes(arguments.first("service"))
+        || !arguments.allOf("service", wording::authorizes)) {
+      return "Only shells and their commands are authorized.";
+    }
+    return command.isEmpty() || device.platform().mayAskAboutCommands()
+        ? null
+        : "This device's platform has 'line: unasked', but it asks about commands.";
+  }
+
+  String commandIn(Arguments arguments) {
     String joined = arguments.command();
     return joined.isEmpty() || !profile.grammar().sendsArgumentLists()
         ? joined
@@ -183,14 +202,18 @@ final class TacacsDevice extends KnownDevice implements Client {
     };
   }
 
-  /** ERROR sends a device to its next server, but makes one with a fallback run the command. */
-  private AuthorizationReply refusal(Refusal reason) {
-    return device.noFallback() && reason.undecided()
-        ? AuthorizationReply.error(reason.message())
-        : AuthorizationReply.fail(reason.message());
+  AuthorizationReply refusal(Refusal reason) {
+    return refusal(reason.undecided(), reason.message());
   }
 
-  private Asker asker(Caller caller) {
+  /** ERROR sends a device to its next server, but makes one with a fallback run the command. */
+  AuthorizationReply refusal(boolean undecided, String message) {
+    return device.noFallback() && undecided
+        ? AuthorizationReply.error(message)
+        : AuthorizationReply.fail(message);
+  }
+
+  Asker asker(Caller caller) {
     return asker(caller.user(), caller.port(), caller.remoteAddress(), false);
   }
 }

@@ -40,6 +40,8 @@ public final class RequestMetrics {
   public final Wait mark;
   public final CounterDataPoint droppedTacacs;
   public final CounterDataPoint droppedRadius;
+  public final Counter upstream;
+  public final Counter lostUpstreamRecords;
 
   public RequestMetrics(PrometheusRegistry registry) {
     Histogram waits =
@@ -61,5 +63,17 @@ public final class RequestMetrics {
             "protocol");
     droppedTacacs = dropped.labelValues("tacacs");
     droppedRadius = dropped.labelValues("radius");
+    upstream =
+        Series.counter(
+            registry,
+            "latchkey_upstream_requests_total",
+            "Logins and authorizations that were an upstream's to judge.",
+            "request",
+            "outcome");
+    lostUpstreamRecords =
+        Series.counter(
+            registry,
+            "latchkey_upstream_lost_records_total",
+            "Accounting records that could not be copied to an upstream.");
   }
 }

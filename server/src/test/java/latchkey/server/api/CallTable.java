@@ -131,6 +131,7 @@ final class CallTable {
           get("/v1/principals?name=$SELF", READERS),
           get("/v1/devices", adminsAnd(AUDITOR, FOUR_RIGHTS, SYNC)),
           get("/v1/roles", READERS),
+          get("/v1/upstreams", READERS),
           get("/v1/platforms", adminsAnd(AUDITOR, FOUR_RIGHTS, SYNC)),
           get("/v1/grants?snapshot=new", READERS),
           get("/v1/locked", LOCK_READERS),

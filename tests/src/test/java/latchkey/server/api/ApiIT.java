@@ -144,6 +144,10 @@ class ApiIT {
             shard.replace("127.0.0.1", "a b"))) {
       call(400, "/v1/growths", admin, growth.formatted(bad));
     }
+    String upstream =
+        """
+        {"request_id": "an-upstream", "upstreams": [{"name": "old", "servers": ["127.0.0.1:4949"], "proxy_protocol": true}]}""";
+    call(200, "/v1/changes", admin, upstream);
     for (RecordKind kind : RecordKind.values()) {
       assertThat(call(200, "/v1/" + kind.plural(), admin, null).get("records")).isNotEmpty();
     }

@@ -140,7 +140,8 @@ final class Movers {
             false,
             0,
             false,
-            old.addresses().size() == 1 ? List.of(second) : List.of());
+            old.addresses().size() == 1 ? List.of(second) : List.of(),
+            "");
     move(Kind.NEW_ADDRESS, List.of(), new Part(List.of(box), changed));
   }
 

@@ -1,0 +1,150 @@
+package latchkey.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import latchkey.model.ArgumentLists;
+import latchkey.model.Device;
+import latchkey.model.Estate;
+import latchkey.model.Line;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.Rights;
+import latchkey.model.Role;
+import latchkey.model.Upstream;
+import latchkey.store.LineSummary;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a request under a plain name may go to its device's upstream, and records what
+ * came of it. Any thread may call it.
+ */
+public final class UpstreamGuard {
+  public static final String EVENT = "upstream";
+  public static final String OK = "ok";
+  public static final String DENIED = "denied";
+  public static final String NO_ANSWER = "no_answer";
+
+  private final Core core;
+  private final Naming naming;
+  private final Function<Asker, LineReads> reads;
+
+  UpstreamGuard(Core core, Function<Asker, LineReads> reads) {
+    this.core = core;
+    this.reads = reads;
+    naming = new Naming(core);
+  }
+
+  /** Gives the upstream to ask, or fails with {@link Refused}. */
+  public CompletableFuture<Upstream> admit(Asker asker) {
+    return naming.ask(
+        asker,
+        Core.HOLD_MS,
+        named ->
+            core.lease
+                .require(Core.HOLD_MS)
+                .thenApply(_ -> upstreamOf(named))
+                .thenCompose(_ -> requireNoRevokedLogin(named))
+                .thenApply(_ -> upstreamOf(named)));
+  }
+
+  /** A token may have opened a shell under the plain name before the device had its upstream. */
+  private CompletableFuture<?> requireNoRevokedLogin(Asker asker) {
+    Line line = asker.line();
+    boolean wasEverRetired = core.view().names().plainRetiredAt(line.user(), line.device()) != 0;
+    if (!asker.device().platform().mayAskAboutCommands()
+        || (!wasEverRetired && core.mirror.outlook().isEmpty())) {
+      return completedFuture(null);
+    }
+    return naming
+        .whileUnchanged(asker, () -> reads.apply(asker).read(line))
+        .thenApply(LineSummary::refusal)
+        .thenAccept(refusal -> refuse(refusal.filter(it -> it != Refusal.NO_LOGIN).orElse(null)));
+  }
+
+  private Upstream upstreamOf(Asker asker) {
+    Line line = asker.line();
+    naming.requireProven(asker);
+    refuse(core.localLocks().against(line));
+    refuse(Foresight.lockIn(core.mirror.outlook().marks(), line.user(), line.device()));
+    refuse(Foresight.lockIn(core.view().marks(), line.user(), line.device()));
+    refuse(core.foresight.awaits(line.device()) ? Refusal.NO_STORE : null);
+    Estate estate = core.view().estate();
+    Device record = estate.deviceAt(asker.address());
+    Upstream upstream = record == null ? null : estate.upstreams().get(record.upstream());
+    if (upstream == null) {
+      throw new Refused(Refusal.NO_LOGIN);
+    }
+    return upstream;
+  }
+
+  private static void refuse(@Nullable Refusal reason) {
+    if (reason != null) {
+      throw new Refused(reason);
+    }
+  }
+
+  /** Completes once the device may be told. Like a token's, a login waits for its record (P13). */
+  public CompletableFuture<?> recordLogin(Asker asker, String outcome) {
+    String[] fields = fields(asker, outcome, "login", null);
+    if (outcome.equals(OK)) {
+      return Stake.GRANT.record(core, EVENT, fields);
+    }
+    core.audit.noteStranger(asker.device().name(), EVENT, fields);
+    return completedFuture(null);
+  }
+
+  /**
+   * Records all but a permit with which the policy agrees.
+   *
+   * @param command null for the shell itself
+   */
+  public void recordAuthorization(Asker asker, String outcome, @Nullable String command) {
+    boolean agreed = outcome.equals(OK) && verdict(rightsOf(asker), command).equals(OK);
+    if (agreed && !core.settings.auditCommands()) {
+      return;
+    }
+    String[] fields = fields(asker, outcome, command == null ? "exec" : "command", command);
+    if (command == null && asker.device().platform().looksUpBeforeLogin()) {
+      core.audit.noteStranger(asker.device().name(), EVENT, fields);
+    } else {
+      core.audit.note(EVENT, fields);
+    }
+  }
+
+  /** For a service other than a shell, which no policy here could permit. */
+  public void recordUnsupported(Asker asker, String outcome, String arguments) {
+    core.audit.note(EVENT, fields(asker, outcome, "service", "unsupported", "details", arguments));
+  }
+
+  private String[] fields(Asker asker, String outcome, String request, @Nullable String command) {
+    String shown = command == null ? "" : ArgumentLists.plain(command);
+    return fields(asker, outcome, request, verdict(rightsOf(asker), command), "command", shown);
+  }
+
+  /** A name that the upstream has accepted is no mistyped password. */
+  private String[] fields(
+      Asker asker, String outcome, String request, String verdict, String name, String value) {
+    Rights rights = rightsOf(asker);
+    String user = outcome.equals(OK) ? asker.user() : core.userNames.loggable(asker.user());
+    String roles =
+        rights == null ? "" : rights.roles().stream().map(Role::name).collect(joining(" "));
+    return asker.auditFields(
+        "outcome", outcome, user, "request", request, name, value, "policy", verdict, "roles",
+        roles);
+  }
+
+  private @Nullable Rights rightsOf(Asker asker) {
+    return core.foresight
+        .estate()
+        .rights(asker.line().user(), asker.line().device(), asker.occasion(core.lease.timeMs()));
+  }
+
+  private static String verdict(@Nullable Rights rights, @Nullable String command) {
+    return Authorizer.byRules(rights, command) instanceof Authorization.Deny(Refusal reason)
+        ? reason.code()
+        : OK;
+  }
+}

@@ -1,0 +1,150 @@
+package latchkey.server.device;
+
+import static latchkey.server.UpstreamGuard.DENIED;
+import static latchkey.server.UpstreamGuard.NO_ANSWER;
+import static latchkey.server.UpstreamGuard.OK;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import latchkey.model.Keyring;
+import latchkey.model.LoginName;
+import latchkey.model.Prefix;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.model.Upstream;
+import latchkey.server.Asker;
+import latchkey.server.UpstreamGuard;
+import latchkey.server.audit.Redaction;
+import latchkey.server.device.UpstreamServers.Route;
+import latchkey.tacacs.AuthenticationReply;
+import latchkey.tacacs.AuthenticationReply.Status;
+import latchkey.tacacs.AuthorizationReply;
+import latchkey.tacacs.AuthorizationRequest;
+import latchkey.tacacs.Body;
+import latchkey.tacacs.Caller;
+import latchkey.tacacs.Relay;
+import latchkey.tacacs.Verbatim;
+
+/** Answers one box's requests under plain names from its device's upstream. */
+record UpstreamRelay(TacacsDevice client, Prefix box, UpstreamServers servers) implements Relay {
+  private static final String SILENT =
+      "The upstream TACACS+ server did not answer. A token still works.";
+
+  @Override
+  public boolean takes(String user) {
+    return !LoginName.hasSuffix(user);
+  }
+
+  @Override
+  public String masked(String text) {
+    return Redaction.apply(text);
+  }
+
+  @Override
+  public Login logIn(Caller caller) {
+    Asker asker = client.asker(caller);
+    var dialogue = new UpstreamDialogue(servers);
+    return new Login() {
+      @Override
+      public CompletableFuture<Body> send(Verbatim request) {
+        return admit(asker)
+            .thenCompose(route -> dialogue.send(route, request))
+            .thenCompose(reply -> recorded(asker, reply))
+            .exceptionally(failure -> refusedLogin(asker, failure));
+      }
+
+      @Override
+      public void close() {
+        dialogue.close();
+      }
+    };
+  }
+
+  private CompletableFuture<Body> recorded(Asker asker, Verbatim reply) {
+    if (reply.isPrompt()) {
+      return CompletableFuture.completedFuture(reply);
+    }
+    if (reply.is(Status.PASS)) {
+      // A lock may have come while the upstream was thinking.
+      return admit(asker)
+          .thenCompose(_ -> guard().recordLogin(asker, count("login", OK)).thenApply(_ -> reply));
+    }
+    // The answer to a second prompt for the user could be a name that is locked here.
+    Body refusal = reply.is(Status.GET_USER) ? new AuthenticationReply(Status.FAIL, "") : reply;
+    return guard().recordLogin(asker, count("login", DENIED)).thenApply(_ -> refusal);
+  }
+
+  private Body refusedLogin(Asker asker, Throwable failure) {
+    Optional<Refusal> reason = reasonOf(failure);
+    var _ = guard().recordLogin(asker, count("login", reason.map(Refusal::code).orElse(NO_ANSWER)));
+    return new AuthenticationReply(
+        reason.map(Refusal::undecided).orElse(true) ? Status.ERROR : Status.FAIL,
+        reason.map(Refusal::message).orElse(SILENT));
+  }
+
+  @Override
+  public CompletableFuture<AuthorizationReply> authorize(
+      AuthorizationRequest request, Verbatim masked) {
+    Asker asker = client.asker(request.caller());
+    return admit(asker)
+        .thenCompose(route -> servers.authorize(route, masked))
+        .handle(
+            (theirs, failure) -> {
+              if (failure == null) {
+                var reply = (AuthorizationReply) theirs.meaning();
+                record(
+                    asker, request, reply.status() == AuthorizationReply.Status.FAIL ? DENIED : OK);
+                return reply;
+              }
+              Optional<Refusal> reason = reasonOf(failure);
+              record(asker, request, reason.map(Refusal::code).orElse(NO_ANSWER));
+              return reason.map(client::refusal).orElseGet(() -> client.refusal(true, SILENT));
+            });
+  }
+
+  private void record(Asker asker, AuthorizationRequest request, String outcome) {
+    count("authorization", outcome);
+    String command = client.commandIn(request.arguments());
+    if (client.objectionTo(request.arguments(), command) != null) {
+      guard().recordUnsupported(asker, outcome, String.join(" ", request.arguments().all()));
+    } else {
+      guard().recordAuthorization(asker, outcome, command.isEmpty() ? null : command);
+    }
+  }
+
+  @Override
+  public void copy(Verbatim masked) {
+    Runnable lost = client.metrics.lostUpstreamRecords::inc;
+    Optional.ofNullable(client.broker.view().estate().upstreams().get(client.device.upstream()))
+        .flatMap(this::routeTo)
+        .ifPresentOrElse(route -> servers.copy(route, masked, lost), lost);
+  }
+
+  private CompletableFuture<Route> admit(Asker asker) {
+    return guard()
+        .admit(asker)
+        .thenApply(it -> routeTo(it).orElseThrow(() -> new Refused(Refusal.INTERNAL)));
+  }
+
+  /** Empty if this server's keyring does not open the secret. */
+  private Optional<Route> routeTo(Upstream upstream) {
+    return upstream
+        .sealedSecret()
+        .map(it -> client.broker.keyring().open(Keyring.Purpose.DEVICE_SECRET, it))
+        .orElseGet(() -> Optional.of(client.keys().getFirst()))
+        .map(key -> new Route(upstream, key, box));
+  }
+
+  private String count(String request, String outcome) {
+    client.metrics.upstream.labelValues(request, outcome).inc();
+    return outcome;
+  }
+
+  private UpstreamGuard guard() {
+    return client.broker.authorizer().upstreamGuard();
+  }
+
+  private static Optional<Refusal> reasonOf(Throwable failure) {
+    return Optional.ofNullable(Refused.in(failure)).map(Refused::refusal);
+  }
+}
