@@ -19,6 +19,7 @@ import latchkey.api.AuditQuery;
 import latchkey.api.AuditReply;
 import latchkey.model.Refused;
 import latchkey.model.Settings;
+import latchkey.server.UpstreamGuard;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -59,6 +60,11 @@ final class AuditCommand implements Callable<Integer> {
     }
   }
 
+  @Option(
+      names = "--would-deny",
+      description = "Sum up where the policy differs from the verdicts of upstream servers.")
+  private boolean wouldDeny;
+
   @Option(names = "--user", paramLabel = "NAME", description = "Only this principal's.")
   private @Nullable String user;
 
@@ -98,7 +104,8 @@ final class AuditCommand implements Callable<Integer> {
       throw Refused.invalid("Give --csv or --json, not both.");
     }
     var ascii = JsonMapper.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
-    var query = new AuditQuery(user, device, event, since, until, command, outcome);
+    var query = new AuditQuery(user, device, wantedEvent(), since, until, command, outcome);
+    var differences = new WouldDeny();
     var unanswered = new TreeSet<String>();
     var gaps = new ArrayList<AuditReply.Gap>();
     boolean any = false;
@@ -115,7 +122,9 @@ final class AuditCommand implements Callable<Integer> {
           text.append(AuditCsv.header());
         }
         for (JsonNode record : page.records()) {
-          if (csv) {
+          if (wouldDeny) {
+            differences.add(record);
+          } else if (csv) {
             text.append(AuditCsv.row(record));
           } else {
             text.append(output.isJson() ? ascii.writeValueAsString(record) : line(record, ascii));
@@ -128,6 +137,9 @@ final class AuditCommand implements Callable<Integer> {
         next = output.print(text) ? page.next() : null;
       } while (next != null);
     }
+    if (wouldDeny) {
+      output.report(differences.report(), differences.text());
+    }
     if (!any && !csv && !output.isJson()) {
       output.warn("No records found.");
     }
@@ -139,6 +151,13 @@ final class AuditCommand implements Callable<Integer> {
     unanswered.forEach(
         region -> output.warn(region + " did not answer, so its records may be missing."));
     return unanswered.isEmpty() && gaps.isEmpty() ? 0 : INCOMPLETE;
+  }
+
+  private @Nullable String wantedEvent() {
+    if (wouldDeny && (event != null || csv)) {
+      throw Refused.invalid("--would-deny takes neither --event nor --csv.");
+    }
+    return wouldDeny ? UpstreamGuard.EVENT : event;
   }
 
   private static String line(JsonNode record, JsonMapper ascii) {

@@ -231,6 +231,33 @@ class UpstreamIT {
     assertThat(plain.logIn(PASSWORD)).startsWith("PASS");
   }
 
+  @Test
+  void theAuditSumsUpWhereThePolicyDiffers() throws Exception {
+    add("ios", "old");
+    for (String command : List.of("show version", "reload", "reload", "debug all")) {
+      plain.run(command);
+    }
+    plain.logIn("a-wrong-password");
+    shellOf("rancid").logIn(PASSWORD);
+
+    assertThat(latchkey("audit", "--would-deny", "--device", router).output())
+        .isEqualToNormalizingWhitespace(
+            """
+            The upstream permitted, and Latchkey would deny:
+            COUNT DEVICES USER ROLES POLICY COMMAND
+            2 1 %1$s viewer rule reload
+            1 1 rancid - no_role (login)
+
+            The upstream denied, and Latchkey would permit:
+            COUNT DEVICES USER ROLES POLICY COMMAND
+            1 1 %1$s viewer ok debug all
+            """
+                .formatted(job));
+    assertThat(latchkey("audit", "--would-deny", "--user", job, "--json").output())
+        .containsSubsequence("would_deny", "reload", "would_permit", "debug all")
+        .doesNotContain("rancid");
+  }
+
   private static void awaitRecord(OldServer at, String record) {
     Patience.await(TestFleet.PATIENCE, () -> at.heard.contains(record), () -> "no " + record);
   }
