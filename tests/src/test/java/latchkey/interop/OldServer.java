@@ -64,8 +64,11 @@ final class OldServer implements AutoCloseable {
   private void serve(Socket socket) {
     try (socket) {
       InputStream in = socket.getInputStream();
-      for (byte[] head;
-          health != Health.HANGS_UP && (head = in.readNBytes(Header.BYTES)).length > 0; ) {
+      while (health != Health.HANGS_UP) {
+        byte[] head = in.readNBytes(Header.BYTES);
+        if (head.length < Header.BYTES) {
+          return;
+        }
         int length = ByteBuffer.wrap(head).getInt(Header.BYTES - Integer.BYTES);
         Packet packet =
             Packet.read(

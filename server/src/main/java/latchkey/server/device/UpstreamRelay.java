@@ -45,17 +45,22 @@ record UpstreamRelay(TacacsDevice client, Prefix box, UpstreamServers servers) i
     Asker asker = client.asker(caller);
     var dialogue = new UpstreamDialogue(servers);
     return new Login() {
+      private CompletableFuture<?> owed = CompletableFuture.completedFuture(null);
+
       @Override
       public CompletableFuture<Body> send(Verbatim request) {
-        return admit(asker)
-            .thenCompose(route -> dialogue.send(route, request))
-            .thenCompose(reply -> recorded(asker, reply))
-            .exceptionally(failure -> refusedLogin(asker, failure));
+        CompletableFuture<Body> answer =
+            admit(asker)
+                .thenCompose(route -> dialogue.send(route, request))
+                .thenCompose(reply -> recorded(asker, reply))
+                .exceptionally(failure -> refusedLogin(asker, failure));
+        owed = answer;
+        return answer;
       }
 
       @Override
       public void close() {
-        dialogue.close();
+        var _ = owed.whenComplete((_, _) -> dialogue.close());
       }
     };
   }

@@ -68,6 +68,8 @@ class RightsAndReadsIT {
            require_message_authenticator: false, disconnect_port: 3799, no_fallback: true}
         - {name: "true", address: 198.51.100.0/24, platform: linux, region: west, secret: %1$s}
         - {name: own-1, address: 192.0.2.9, platform: own, region: west, secret: %1$s}
+      upstreams:
+        - {name: old, servers: ["[::1]:4949"], secret: %1$s, source_addresses: ["::1"]}
       platforms:
         - {name: own, like: nxos, title: "Ours: no. 1"}
       roles:
