@@ -53,6 +53,7 @@ The main decisions are below. Entries whose names begin with `k` and a number, `
 
 ## People and policy
 
+- [An upstream server](an-upstream-server.md)
 - [The web console](the-web-console.md)
 - [Single sign-on](single-sign-on.md)
 - [Syncing engineers from LDAP](syncing-from-ldap.md)

@@ -21,7 +21,7 @@ A device with no upstream pays one null check for each request. That was read of
 
 ## Holes found on the way
 
-- **A token's shell under a plain name, from before the upstream.** The first design left it to the admin. Now the line's shard is asked first, but only if the plain name was ever retired. It helps until the shard forgets the line, so `apply` still warns.
+- **A token's shell under a plain name, from before the upstream.** The first design left it to the admin. The first mend asked the line's shard, which helps only until the shard forgets the line, as a second reading pointed out. Now a retired plain name is never passed on. The cost is that a revocation stops the old password until a close.
 - **A shard lists a session for a start with no login.** With the check above, a lock might then have barred an old shell's line past its unlock. Starts under plain names no longer go to the shard.
 - **An upstream may ask for the user again**, and the new name would miss the check of locks. That prompt ends the login.
 - **A job with the right `inventory` could hand a box over.** Only an admin may now.

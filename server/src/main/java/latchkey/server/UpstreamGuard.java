@@ -50,7 +50,7 @@ public final class UpstreamGuard {
                 .thenApply(_ -> upstreamOf(named)));
   }
 
-  /** A token may have opened a shell under the plain name before the device had its upstream. */
+  /** A login that died stays dead after its name is closed. */
   private CompletableFuture<?> requireNoRevokedLogin(Asker asker) {
     Line line = asker.line();
     boolean wasEverRetired = core.view().names().plainRetiredAt(line.user(), line.device()) != 0;
@@ -70,6 +70,11 @@ public final class UpstreamGuard {
     refuse(core.localLocks().against(line));
     refuse(Foresight.lockIn(core.mirror.outlook().marks(), line.user(), line.device()));
     refuse(Foresight.lockIn(core.view().marks(), line.user(), line.device()));
+    // A shard forgets, so only the directory can say that no revoked shell has this name.
+    if (core.mirror.outlook().marks().newestOnLogins(line.user(), line.device()) != 0
+        || core.view().names().isPlainRetired(line.user(), line.device())) {
+      throw new Refused(Refusal.BARRED);
+    }
     refuse(core.foresight.awaits(line.device()) ? Refusal.NO_STORE : null);
     Estate estate = core.view().estate();
     Device record = estate.deviceAt(asker.address());

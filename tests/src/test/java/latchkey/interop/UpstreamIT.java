@@ -137,6 +137,14 @@ class UpstreamIT {
     assertThat(old.heard).noneMatch(it -> it.matches(".* (start|authorize) " + job + ".*"));
 
     change("unlock", job);
+    // No shard has a login on this line, just as if it had forgotten a revoked one.
+    assertThat(plain.run("show version")).startsWith("FAIL").contains("revoked");
+    assertThat(plain.logIn(PASSWORD)).startsWith("FAIL");
+    assertThat(old.heard).noneMatch(it -> it.matches(".* (start|authorize) " + job + ".*"));
+    latchkey("logins", "close", "--user", job, "--dry-run");
+    Launcher.Result closed = latchkey("logins", "close", "--user", job, "--reason", "none is open");
+    assertThat(closed.status()).as(closed.output()).isZero();
+    apply(device("eos", "old"));
     assertThat(plain.logIn(PASSWORD)).startsWith("PASS");
     change("lock", "device:" + router);
     assertThat(shellOf("anybody").logIn(PASSWORD)).startsWith("FAIL").contains("device is locked");
