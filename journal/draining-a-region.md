@@ -25,6 +25,8 @@ We worked this through before building. Both sides then serve the same devices.
   So such ports count as shared until the horizon passes the order, as after a change of region. `DrainTest` has the story.
 - **A close of names** must still wait for the lost region, for the same day. Otherwise it could take a plain login after the admin had looked.
 - **A rename during a move** can put a box's two names in two regions, with the old one cut off. So the [fence for renames](four-ways-for-a-revoked-shell.md#a-rename-that-a-shard-has-yet-to-hear-of) then asks the other region's shards too.
+  At first it did so for every renamed box. So a receiver whose sender was cut off refused plain names on its own boxes, which the drain never touched. Seed 40 showed it, and we took it for the stalled step until prints showed that the requests never got that far.
+  Now only the moving region's boxes ask abroad. That answer has a mark of its own, or a question to the siblings alone would pass for it.
 - **The merge** keeps an older home's rows on a port only if they are live. Our first rule kept all. But after a day every old row is dead by the horizon, and one dead row denies its whole port.
 
 ## What is assumed

@@ -79,13 +79,15 @@ final class DrainTransfers {
 
   /** Whether a line that was listed in this region may be in another by now. */
   boolean mayHaveTaken(Line line) {
-    Drain moving = mirror.view().drains().moving();
     return (layout().keeperOf(shard.region(), line.device()) != shard.region()
             && !layout().drains().isLost(shard.region()))
-        || (moving != null
-            && moving.needs(shard.region())
-            && moving.region() == regionOf(line)
-            && isElsewhere(line));
+        || (isMoving(line) && isElsewhere(line));
+  }
+
+  /** Whether a drain is taking the devices of the line's region to this one, or from it. */
+  boolean isMoving(Line line) {
+    Drain moving = mirror.view().drains().moving();
+    return moving != null && moving.needs(shard.region()) && moving.region() == regionOf(line);
   }
 
   boolean awaits(Line line) {

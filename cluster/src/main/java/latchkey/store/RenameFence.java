@@ -7,7 +7,6 @@ import java.util.function.Function;
 import latchkey.consensus.Done;
 import latchkey.consensus.Replica;
 import latchkey.consensus.Surroundings;
-import latchkey.model.Drains;
 import latchkey.model.Layout;
 import latchkey.model.Line;
 
@@ -26,19 +25,19 @@ record RenameFence(
       return completedFuture(Done.DONE);
     }
     long index = state.mirror.index();
+    boolean abroad = state.needsAFenceAbroad(line);
     return CompletableFuture.allOf(
             around.layout().shards().stream()
-                .filter(this::mayLag)
+                .filter(it -> mayLag(it, abroad))
                 .map(it -> shards.apply(it).reach(index))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenCompose(_ -> replica.submit(new StoreCommand.Fenced(index)));
+        .thenCompose(_ -> replica.submit(new StoreCommand.Fenced(index, abroad)));
   }
 
   /** While a drain moves devices, a box's two names may be in two regions. */
-  private boolean mayLag(Layout.Shard other) {
-    Drains drains = around.layout().drains();
+  private boolean mayLag(Layout.Shard other, boolean abroad) {
     return other.region() == shard.region()
         ? !other.isWitness() && !other.equals(shard)
-        : drains.isBusy(shard.region()) && drains.isBusy(other.region());
+        : abroad && state.mirror.view().drains().isBusy(other.region());
   }
 }

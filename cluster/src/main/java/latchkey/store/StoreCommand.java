@@ -318,7 +318,7 @@ public sealed interface StoreCommand {
 
   /** Every other shard of the region has reached this index. Gives {@link Done}. */
   @Since(5)
-  record Fenced(long markIndex) implements StoreCommand {}
+  record Fenced(long markIndex, boolean abroad) implements StoreCommand {}
 
   /** Adds to what has moved here in a step of the drain with this id. Gives {@link Done}. */
   @Since(5)

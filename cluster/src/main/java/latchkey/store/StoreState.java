@@ -51,6 +51,8 @@ final class StoreState implements StateMachine<StoreCommand> {
   /** Every other shard of the region has reached this index. */
   private long fencedAt;
 
+  private long fencedAbroadAt;
+
   /** A follower of this witness had this index before the witness did. */
   private long owedIndex;
 
@@ -192,8 +194,12 @@ final class StoreState implements StateMachine<StoreCommand> {
       case StoreCommand.EndDoubt end -> done(() -> endDoubt(end));
       case StoreCommand.Overtaken(long markIndex) ->
           done(() -> owedIndex = Math.max(owedIndex, markIndex));
-      case StoreCommand.Fenced(long markIndex) ->
-          done(() -> fencedAt = Math.max(fencedAt, markIndex));
+      case StoreCommand.Fenced(long markIndex, boolean abroad) ->
+          done(
+              () -> {
+                fencedAt = Math.max(fencedAt, markIndex);
+                fencedAbroadAt = Math.max(fencedAbroadAt, abroad ? markIndex : 0);
+              });
       case StoreCommand.Lost(long entryMs) ->
           done(() -> outages.around(entryMs).ifPresent(this::allowFor));
     };
@@ -279,8 +285,15 @@ final class StoreState implements StateMachine<StoreCommand> {
 
   /** See {@link RenameFence}. */
   boolean needsAFence(Line line) {
-    return (transfers.hasASiblingThatMayLag() || mirror.view().drains().isBusy(home.region()))
-        && mirror.view().names().neededByOtherShards(line) > fencedAt;
+    return needsAFenceAbroad(line)
+        || (transfers.hasASiblingThatMayLag()
+            && mirror.view().names().neededByOtherShards(line) > fencedAt);
+  }
+
+  /** Only a box of the region that a drain is moving can have its two names in two regions. */
+  boolean needsAFenceAbroad(Line line) {
+    return drains.isMoving(line)
+        && mirror.view().names().neededByOtherShards(line) > fencedAbroadAt;
   }
 
   private void endDoubt(StoreCommand.EndDoubt end) {
@@ -339,7 +352,7 @@ final class StoreState implements StateMachine<StoreCommand> {
         transfers.freeze().onlyWith(Feature.GROWTH),
         drains.freeze().onlyWith(Feature.DRAINS),
         mirror.freezeOutlook().onlyWith(Feature.MARKS_AHEAD),
-        FrozenPart.ofLongs(fencedAt, owedIndex).onlyWith(Feature.LOGIN_NAMES));
+        FrozenPart.ofLongs(fencedAt, fencedAbroadAt, owedIndex).onlyWith(Feature.LOGIN_NAMES));
   }
 
   @Override
@@ -362,6 +375,7 @@ final class StoreState implements StateMachine<StoreCommand> {
       mirror.restoreOutlook(in);
     }
     fencedAt = Feature.LOGIN_NAMES.isOnAt(version - 1) ? in.readLong() : 0;
+    fencedAbroadAt = Feature.LOGIN_NAMES.isOnAt(version - 1) ? in.readLong() : 0;
     owedIndex = Feature.LOGIN_NAMES.isOnAt(version - 1) ? in.readLong() : 0;
     migrateIfDue();
   }
