@@ -166,6 +166,7 @@ class ApiIT {
     String people = "{'name': 'people', 'kind': 'job', 'admin_rights': ['sync']}";
     call(200, "/v1/changes", admin, "{'request_id': 'p', 'principals': [" + people + "]}");
     call(200, "/v1/syncs", admin, "{'request_id': 'y', 'job': 'people', 'people': []}");
+    requestARole(owner);
     for (String path : List.of("/v1/status", "/healthz", "/readyz", "/metrics")) {
       call(200, path, null, null);
     }
@@ -438,6 +439,26 @@ class ApiIT {
         .isEqualTo("invalid");
     call(200, "/v1/enrolments", invitation, body);
     assertThat(code(401, "/v1/invitation", invitation, null)).isEqualTo("bad_invitation");
+  }
+
+  private void requestARole(String job) throws Exception {
+    String grant =
+        "{'name': 'asked', 'role': 'r', 'principals': ['job-0'], 'device_groups': ['*'], 'on_request': {'approvers': ['job-7'], 'longest': '1h'}}";
+    call(200, "/v1/changes", admin, "{'request_id': 'q1', 'grants': [" + grant + "]}");
+    String request =
+        "{'request_id': 'q2', 'role': 'r', 'devices': ['%s'], 'duration': '5m', 'reason': 'why'}";
+    String id =
+        call(200, "/v1/role-requests", job, request.formatted(device()))
+            .at("/diff/entries/0/name")
+            .asString();
+    call(
+        200,
+        "/v1/approvals",
+        signIn(lab.file().jobs().get(7).key()),
+        "{'request_id': 'q3', 'id': '" + id + "'}");
+    call(200, "/v1/denials", admin, "{'request_id': 'q4', 'id': '" + id + "'}");
+    assertThat(call(200, "/v1/requests", job, null).findValuesAsString("state"))
+        .containsExactly("denied");
   }
 
   private static String device() {
