@@ -18,9 +18,11 @@ import org.jspecify.annotations.Nullable;
 public final class CrowdShare {
   public static final long PERIOD_MS = 500;
 
-  // Nice values. Each step is a fifth less.
-  private static final int STARTING = 12;
-  private static final int IDLE = 9;
+  // Nice values. Each step is a fifth less. A member's share is divided among its many busy
+  // threads,
+  // and each of those must still outweigh a whole late server.
+  private static final int STARTING = 16;
+  private static final int IDLE = 13;
   private static final int ORDINARY = 0;
 
   /** A start that has taken this long asks for more and more, so that it ends. */
@@ -42,7 +44,7 @@ public final class CrowdShare {
   /** While the store is short of CPU, a server with fewer commands than this yields to it. */
   private static final double BUSY_PER_S = 300;
 
-  private static final int YIELDING = 13;
+  private static final int YIELDING = 17;
   private static final long YIELDS_FOR_MS = 5000;
 
   private static final double KEPT_PER_PERIOD = 0.93;

@@ -47,7 +47,7 @@ class CrowdShareTest {
     commands.set(1000);
     share.tick(30_700);
 
-    assertThat(asked).containsExactly(12, 5, 6, 9, 5, 0);
+    assertThat(asked).containsExactly(16, 9, 10, 13, 9, 0);
   }
 
   @Test
@@ -62,13 +62,13 @@ class CrowdShareTest {
     share.tick(0);
     regionIsLate.set(false);
     share.tick(4000);
-    assertThat(asked).containsExactly(12, 5, 13);
+    assertThat(asked).containsExactly(16, 9, 17);
 
     share.tick(5000);
     regionIsLate.set(true);
     commands.set(1000);
     share.tick(5500);
-    assertThat(asked).containsExactly(12, 5, 13, 5, 0);
+    assertThat(asked).containsExactly(16, 9, 17, 9, 0);
   }
 
   @Test
@@ -76,16 +76,16 @@ class CrowdShareTest {
     var asked = new ArrayList<Integer>();
     var share = new CrowdShare(asked::add);
 
-    for (long ms = 0; ms < 50_000; ms += CrowdShare.PERIOD_MS) {
+    for (long ms = 0; ms < 60_000; ms += CrowdShare.PERIOD_MS) {
       share.tick(ms);
     }
 
-    assertThat(asked).containsExactly(12, 9, 6, 3, 0);
+    assertThat(asked).containsExactly(16, 13, 10, 7, 4, 1);
   }
 
   @Test
   void aCrowdedServerYieldsMostWhileItStarts() throws Exception {
-    assertThat(niceValues("setsid", "--wait")).containsExactly("0", "12", "5");
+    assertThat(niceValues("setsid", "--wait")).containsExactly("0", "16", "9");
   }
 
   @Test
@@ -93,7 +93,7 @@ class CrowdShareTest {
     var launcher = new ArrayList<>(List.of("setsid", "--wait"));
     launcher.addAll(CrowdShare.launching(List.of()));
 
-    assertThat(niceValues(launcher.toArray(String[]::new))).containsExactly("12", "12", "5");
+    assertThat(niceValues(launcher.toArray(String[]::new))).containsExactly("16", "16", "9");
   }
 
   @Test
