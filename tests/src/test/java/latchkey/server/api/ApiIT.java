@@ -446,11 +446,9 @@ class ApiIT {
         "{'name': 'asked', 'role': 'r', 'principals': ['job-0'], 'device_groups': ['*'], 'on_request': {'approvers': ['job-7'], 'longest': '1h'}}";
     call(200, "/v1/changes", admin, "{'request_id': 'q1', 'grants': [" + grant + "]}");
     String request =
-        "{'request_id': 'q2', 'role': 'r', 'devices': ['%s'], 'duration': '5m', 'reason': 'why'}";
-    String id =
-        call(200, "/v1/role-requests", job, request.formatted(device()))
-            .at("/diff/entries/0/name")
-            .asString();
+        "{'request_id': 'q2', 'role': 'r', 'devices': ['%s'], 'duration': '5m', 'reason': 'why'}"
+            .formatted(device());
+    String id = call(200, "/v1/role-requests", job, request).at("/diff/entries/0/name").asString();
     call(
         200,
         "/v1/approvals",
