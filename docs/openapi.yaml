@@ -1080,7 +1080,7 @@ components:
       required: [action, kind, name, fields]
       properties:
         action: {type: string, enum: [add, change, remove]}
-        kind: {type: string, enum: [principal, device, role, grant, platform, upstream]}
+        kind: {type: string, enum: [principal, device, role, grant, platform, upstream, request]}
         name: {type: string}
         fields: {type: array, items: {type: string}}
         before: {$ref: "#/components/schemas/Values"}

@@ -24,7 +24,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "a-late-witness-takes-an-early-image": [
         ("directory/DirectoryClient", "completedFuture(found.index())", "completedFuture(0L)")
     ],
-    "a-moved-token-is-unknown": [("store/Tokens", "return forwarded.get(hash);", "return null;")],
+    "a-moved-token-is-unknown": [("store/Tokens", "to = forwarded.get(hash);", "to = null;")],
     "moved-mints-are-numbered-afresh": [
         ("store/Tokens", "lastNumber = Math.max(lastNumber, theirNewestMint);", "")
     ],
