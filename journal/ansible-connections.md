@@ -34,3 +34,8 @@ ansible-core 2.14 with 5 forks, on 4 CPUs shared with a `--brief` lab.
 | `connection: local`, as a floor | 1.20 s |
 
 An earlier round overlapped a build on the same CPUs. It gave 51 s against 3.0 to 3.2 s, and on 2.20, 46 s against 3.1 to 3.4 s.
+
+## A broken pipe on one host in forty
+
+On busy CPUs, a copy failed with `Broken pipe`. Over a shared connection `sshpass` needs no password, and can be on its way out before Ansible writes one.
+Ansible forgives that only once the process has fully ended. The plugin now holds the pipe open during the call.

@@ -51,3 +51,9 @@ Both drills were single runs on four CPUs, with 300 devices, 20 sessions a secon
 - **The same rule was too wide on IOS.** A login from after the loss was ended by a mark on another device's token. That fits seeds 47, 8420092 and 8841195.
 
 After those mends, 120 seeds of `--draining` from 375000000 were clean. `drain.json` passed with devices that list another region's server: the longest gap in a region's answers was 305 ms, the longest mint 512 ms, and the longest first redemption 306 ms. `lost-but-cut.json` passed, unchanged.
+
+## Seeds that still fail
+
+After the fence was narrowed, 2 of 300 fresh `--draining` seeds failed. Neither is traced. In 880190068 a cut region answers a login with `no_store`.
+In 880190291 a second use gets `already_used`, and its resend `unknown_token`. Any change of the code moves such failures to other seeds.
+At 197c92f3, seed 512000026 gave `unknown_token` to the resend of an accepted login.

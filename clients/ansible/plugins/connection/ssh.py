@@ -46,7 +46,7 @@ class Connection(Minting, ssh.Connection):
 
     def _bare_run(self, cmd: list[bytes], *args: Any, **kwargs: Any) -> Any:
         """Each start of ssh, scp or sftp comes through here, and so does each retry."""
-        with self._holding_shared_connection() as is_logged_in:
+        with self._holding_shared_connection() as is_logged_in, self._holding_password_pipe():
             if is_logged_in:
                 option = "BatchMode=yes"
             else:
@@ -57,6 +57,12 @@ class Connection(Minting, ssh.Connection):
             return super()._bare_run(
                 [*cmd[:at], option.encode(), b"-o", *cmd[at:]], *args, **kwargs
             )
+
+    @contextmanager
+    def _holding_password_pipe(self) -> Iterator[None]:
+        """Over a shared connection sshpass may end before Ansible has written to it."""
+        with open(os.dup(self.sshpass_pipe[0]), "rb"):
+            yield
 
     def _control_socket(self) -> str:
         """One for each run and key, lest a job works in a shell that another has opened."""
