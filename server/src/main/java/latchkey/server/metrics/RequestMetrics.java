@@ -70,6 +70,8 @@ public final class RequestMetrics {
             "Logins and authorizations that were an upstream's to judge.",
             "request",
             "outcome");
+    upstream.initLabelValues("login", "ok");
+    upstream.initLabelValues("authorization", "ok");
     lostUpstreamRecords =
         Series.counter(
             registry,
