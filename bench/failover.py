@@ -11,7 +11,6 @@ import json
 import os
 import re
 import signal
-import struct
 import subprocess
 import sys
 import tempfile
@@ -22,7 +21,6 @@ import peak
 
 FAULTS = {"killed": (signal.SIGKILL, "start"), "silent": (signal.SIGSTOP, "resume")}
 BEFORE_S, USUAL_S, AFTER_S = 12, 4, 3
-SAMPLE = struct.Struct("=qiii")
 LOGIN_KINDS, REDEMPTION_KINDS, COMMAND_KINDS = (0, 1), (1,), (2, 3, 4)
 
 
@@ -39,7 +37,7 @@ def newest_leader(args: argparse.Namespace, members: list[str]) -> tuple[int, st
 def usual(samples: bytes, kinds: tuple[int, ...], until: float) -> peak.Json:
     waits = sorted(
         wait_us / 1000
-        for due_ns, wait_us, kind, _ in SAMPLE.iter_unpack(samples)
+        for due_ns, wait_us, kind, _ in peak.SAMPLE.iter_unpack(samples)
         if kind in kinds and until - USUAL_S <= due_ns / 1e9 + wait_us / 1e6 < until
     )
     ranks = {f"p{it}_ms": round(waits[len(waits) * it // 100], 1) for it in (50, 99) if waits}
@@ -71,7 +69,7 @@ def trial(args: argparse.Namespace, region: peak.Json, fault: str, rate: float) 
     (args.dir / "samples").unlink()
     logins = [
         (due_ns / 1e9 - began, wait_us / 1e6)
-        for due_ns, wait_us, kind, _ in SAMPLE.iter_unpack(samples)
+        for due_ns, wait_us, kind, _ in peak.SAMPLE.iter_unpack(samples)
         if kind in LOGIN_KINDS and due_ns / 1e9 + wait_us / 1e6 >= began
     ]
     answers = [due + wait for due, wait in logins if due > 0.02]

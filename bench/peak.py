@@ -13,6 +13,7 @@ import os
 import re
 import shutil
 import socket
+import struct
 import subprocess
 import sys
 import tempfile
@@ -26,6 +27,8 @@ import sign_ins
 
 BENCH = Path(__file__).resolve().parent
 SHOWN = ("mint", "redeem", "auth_cached", "auth_warm_up", "acct_cmd", "lateness", "second", "wrong")
+SAMPLE = struct.Struct("=qiii")
+REDEMPTION = 1
 
 Json = dict[str, Any]
 Roles = dict[str, list[int]]
@@ -162,6 +165,16 @@ def start_load(command: list[str]) -> "subprocess.Popen[str]":
     return subprocess.Popen(command, stdout=subprocess.PIPE, text=True, start_new_session=True)
 
 
+def logins_per_s(samples: Path, end_ns: int, seconds: float) -> int:
+    """Those that were answered in the measured seconds, which under overload is not the rate."""
+    ages_ns = (
+        end_ns - due_ns - wait_us * 1000
+        for due_ns, wait_us, kind, _ in SAMPLE.iter_unpack(samples.read_bytes())
+        if kind == REDEMPTION
+    )
+    return round(sum(0 <= age_ns < seconds * 1e9 for age_ns in ages_ns) / seconds)
+
+
 def measure(
     args: argparse.Namespace,
     title: str,
@@ -176,10 +189,10 @@ def measure(
     command += ["-P"] * (args.mix == "all") + args.load.split()
     if args.first_rate:
         start_load([*command, f"-r{args.first_rate}", "-w1", "-d7"]).communicate()
-    command += [f"-r{args.rate}", f"-w{args.warmup}", f"-d{args.seconds}"]
+    command += [f"-r{args.rate}", f"-w{args.warmup}", f"-d{args.seconds}", f"-o{args.dir}/samples"]
     with start_load(command) as load:
         assert load.stdout
-        load.stdout.readline()  # Its connections are open.
+        end_ns = int(load.stdout.readline().split()[2])  # Its connections are open.
         time.sleep(args.warmup)
         before = seconds_used(roles)
         meanwhile(args.seconds)
@@ -188,6 +201,7 @@ def measure(
     cores = {name: round((after[name] - before[name]) / args.seconds, 3) for name in sorted(after)}
     figures: Json = {
         "right": load.returncode == 0,
+        "logins_per_s": logins_per_s(args.dir / "samples", end_ns, args.seconds),
         "cores": round(sum(cores[role] for role in roles), 3),
         "stolen": cores.pop("stolen"),
         "gb": round(memory_gb(roles), 1),

@@ -16,13 +16,14 @@ from pathlib import Path
 import record
 import soak
 from checker import report
+from checker.lies import all_are_caught
 from cluster.split import split
 from load.plan import Plan
 from scenarios import runner
 from scenarios.scene import Scene
 from scenarios.sequences import random_sequences as scenarios_of_a_seed
 
-SHORT = Plan(1, duration_s=135, ceiling_s=25, login_lifetime_s=40)
+SHORT = Plan(1, duration_s=135, ceiling_s=25, login_lifetime_s=40, whole_log=False)
 GENTLE = dataclasses.replace(SHORT, processes=1, sessions_per_s=6, gentle=True)
 CPUS_FOR_A_LAB = 4  # With fewer, labs starve each other and miss the promises' deadlines.
 
@@ -68,6 +69,11 @@ def judge(options):
     return report.judge(record.read(options.record, options.faults))
 
 
+def lies(options: argparse.Namespace) -> bool:
+    """falsify a record in one place at a time, and require that each lie is caught"""
+    return all_are_caught(record.read(options.record, options.faults))
+
+
 def share(options):
     """divide a lab.json between this check and another load"""
     split(options.lab_json, options.ours, options.rest)
@@ -107,7 +113,7 @@ def _parser():
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
     sub = {}
-    for action in (short, gentle, long, scenarios, sequences, load, judge, share):
+    for action in (short, gentle, long, scenarios, sequences, load, judge, lies, share):
         sub[action] = commands.add_parser(action.__name__, help=action.__doc__)
         sub[action].set_defaults(action=action)
     for action in (short, gentle, long, scenarios, sequences, load):
@@ -129,8 +135,10 @@ def _parser():
         sub[action].add_argument("lab_json", type=Path)
     sub[share].add_argument("ours", type=Path, help="written, for this check")
     sub[share].add_argument("rest", type=Path, help="written, for the other load")
-    sub[judge].add_argument("record", type=Path, help="the folder that a run wrote")
-    sub[judge].add_argument("--faults", type=Path, help="default: faults.jsonl in that folder")
+    for action in (judge, lies):
+        add = sub[action].add_argument
+        add("record", type=Path, help="the folder that a run wrote")
+        add("--faults", type=Path, help="default: faults.jsonl in that folder")
     return parser
 
 

@@ -26,7 +26,7 @@ TASK_PREFIX = "check-"  # begins each accounting record's task id, so that a log
 class Call:
     """One request and its answer. It holds ids, and never a secret."""
 
-    op: str  # one of checker.entitled.OPS, or status, members or probe
+    op: str  # one of checker.entitled.OPS, or status, members, probe, list or disconnect
     server: str
     sent: float
     got: float
@@ -39,11 +39,13 @@ class Call:
     token: str = ""
     request: str = ""  # The same in each copy. For a command, that of its line's redemption.
     joins: str = ""  # for a redemption on another login's line, that login's request
-    text: str = ""  # a command, a probed device, or the members seen at work
+    text: str = ""  # a command, a probed device, a listed state, or the members seen at work
     step: int = 0  # a code's time step, or 0 for a wrong code
     marks: tuple = ()  # (kind, subject type, subject)
     index: int = 0
     radius: bool = False
+    attributes: str = ""  # a digest of those of an Access-Accept
+    listens: bool = False  # for a redemption: its Disconnect-Requests are recorded
 
     @property
     def says_revoked(self):
@@ -93,6 +95,7 @@ class Run:
     by_name: tuple = ()  # those of them on which the address makes no difference
     no_fallback: tuple = ()  # the devices that take ERROR as a reason to ask the next server
     seed: int = 0
+    whole_log: bool = False  # whether the records of marks and edits were read back
 
 
 @dataclass
@@ -102,6 +105,9 @@ class Record:
     faults: list = field(default_factory=list)
     # From the audit log: (server, op, request) of each accounting record, (event, id) of the others.
     audited: set | None = None
+    log: list | None = (
+        None  # its records, in the order in which one search for each event gave them
+    )
 
 
 def to_json(entry):
@@ -132,17 +138,18 @@ def read(folder, faults_file=None):
     folder = Path(folder)
     calls = [call for path in folder.glob("calls-*.jsonl") for call in _read(Call, path)]
     faults = _read(Fault, faults_file or folder / "faults.jsonl")
-    return Record(_read(Run, folder / "run.json")[0], calls, faults, _audited(folder))
+    record = Record(_read(Run, folder / "run.json")[0], calls, faults)
+    if paths := list(folder.glob("audit*.jsonl")):
+        record.log = [entry for path in paths for entry in _read(dict, path)]
+        record.audited = _audited(record.log)
+    return record
 
 
-def _audited(folder):
-    paths = list(folder.glob("audit*.jsonl"))
+def _audited(log):
     found = set()
-    for path in paths:
-        with open(path, encoding="utf-8") as lines:
-            for entry in map(json.loads, lines):
-                if task := re.search(TASK_PREFIX + "([0-9a-f]+)", entry.get("details", "")):
-                    found.add((entry["server"], entry["record"], task[1]))
-                elif entry.get("outcome") == "ok" and entry["event"] in AUDITED_IDS:
-                    found.add((entry["event"], entry.get(AUDITED_IDS[entry["event"]])))
-    return found if paths else None
+    for entry in log:
+        if task := re.search(TASK_PREFIX + "([0-9a-f]+)", entry.get("details", "")):
+            found.add((entry["server"], entry["record"], task[1]))
+        elif entry.get("outcome") == "ok" and entry["event"] in AUDITED_IDS:
+            found.add((entry["event"], entry.get(AUDITED_IDS[entry["event"]])))
+    return found

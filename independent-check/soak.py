@@ -35,7 +35,7 @@ def on_a_lab(folder, plan, lab_options):
         finally:
             load.end_at(time.time())
             load.wait()
-        _gather_audit(users, folder)
+        _gather_audit(users, folder, plan)
     return report.judge(record.read(folder))
 
 
@@ -44,7 +44,7 @@ def load_only(lab_file, folder, plan):
     fleet = Fleet(lab_file)
     users = _prepare(fleet, folder, plan)
     Load(fleet, folder, plan, time.time() + plan.duration_s, proxy=True).wait()
-    _gather_audit(users, folder)
+    _gather_audit(users, folder, plan)
 
 
 def _prepare(fleet: Fleet, folder: Path, plan: Plan) -> Users:
@@ -56,10 +56,10 @@ def _prepare(fleet: Fleet, folder: Path, plan: Plan) -> Users:
     return users
 
 
-def _gather_audit(users: Users, folder: Path) -> None:
+def _gather_audit(users: Users, folder: Path, plan: Plan) -> None:
     """Asks for the records as an admin would, so a lost machine's count too."""
     users.sign_in_as_admin()
     with open(folder / "audit.jsonl", "w", encoding="utf-8") as gathered:
-        for event in ("account", *record.AUDITED_IDS):
+        for event in ("account", *record.AUDITED_IDS, *("mark", "edit") * plan.whole_log):
             for entry in users.audit_records(event):
                 print(json.dumps(entry), file=gathered)

@@ -19,6 +19,8 @@ The main decisions are below. Entries whose names begin with `k` and a number, `
 - [The floor: from the model to real files](floor.md)
 - [Feature levels](feature-levels.md)
 - [Splitting the build into modules](modules.md)
+- [A manual arranged by reader](a-manual-by-reader.md)
+- [Releasing 0.5.0](releasing-0.5.0.md)
 
 ## Logins and revocation
 
@@ -36,6 +38,8 @@ The main decisions are below. Entries whose names begin with `k` and a number, `
 - [Marks go ahead of bulk edits](marks-ahead-of-bulk-edits.md)
 - [Standing in for a region](standing-in-for-a-region.md)
 - [Draining a region](draining-a-region.md)
+- [Drains and restored shards](drains-and-restored-shards.md)
+- [A region returns from a loss of power](a-region-returns.md)
 - [Adding shards](adding-shards.md)
 - [Restoring the directory](restoring-the-directory.md)
 
@@ -50,6 +54,11 @@ The main decisions are below. Entries whose names begin with `k` and a number, `
 - [Replacing a leader sooner](replacing-a-leader-sooner.md)
 - [Ten times the peak](ten-times-the-peak.md)
 - [The most that a server carries, and ten times the peak again](the-most-a-server-carries.md)
+- [One late thread holds back a region](one-late-thread.md)
+- [Elected before it has replayed its log](elected-before-it-has-replayed.md)
+- [The wrong answers of the storm of 300 servers](a-queue-that-let-newcomers-pass.md)
+- [Marks in bulk](marks-in-bulk.md)
+- [Why a server in bursts denied too late](a-collection-in-bursts.md)
 
 ## People and policy
 
@@ -74,5 +83,20 @@ The main decisions are below. Entries whose names begin with `k` and a number, `
 - [The simulation](simulation.md)
 - [Checking a drill](checking-a-drill.md)
 - [Checking from outside](checking-from-outside.md)
+- [The check of 0.5.0 from outside](outside-check-of-0.5.0.md)
 - [Running the tests in lanes](tests-in-lanes.md)
 - [Fuzzing past the digests](fuzzing.md)
+- [An outside check of upstreams, the Python client and the console](outside-check-of-upstreams-and-clients.md)
+- [A newcomer's read of the manual](a-newcomers-read.md)
+- [Pruning the fault scripts](pruning-the-fault-scripts.md)
+
+## Detail that the manual leaves out
+
+- [The feed, leases and shells in detail](feed-leases-and-shells-in-detail.md)
+- [Notes on logins, policy and admin rights](notes-on-logins-and-policy.md)
+- [Notes on members, restores and moves](notes-on-members-and-moves.md)
+- [The audit log in detail](audit-log-in-detail.md)
+- [Overload: the constants, and the runs in full](overload-runs-and-constants.md)
+- [What drills and random runs do, in detail](what-drills-and-random-runs-do.md)
+- [Figures from before 0.5.0](figures-before-the-fifth-release.md)
+- [Measuring 0.5.0](measuring-the-fifth-release.md)

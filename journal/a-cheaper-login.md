@@ -67,7 +67,7 @@ The p99 is pauses: the collector stops the server for 1.4% of the time and the l
 
 ## The result
 
-[Performance](../docs/performance.md#the-peak-on-one-server-and-one-shard) has three alternating runs against 0.4.0, with the time stamps built in. They also hold the changes to the collector's flags and to the audit writer.
+[Another entry](figures-before-the-fifth-release.md#the-peak-on-one-server-and-one-shard) has three alternating runs against 0.4.0, with the time stamps built in. They also hold the changes to the collector's flags and to the audit writer.
 A redemption's median is two thirds of 0.4.0's, its p99 is no better, and logins alone are 1.26 times as many. **Every aim is missed.**
 
 Past that rate the leader's loop is 0.76 busy, the server's 0.57, and the followers' 0.51. A follower only decodes and applies, at 22 µs a login, so even a leader that did nothing else would stop near 45,000 a second.

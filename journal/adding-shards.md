@@ -80,7 +80,7 @@ Those seeds are other runs now. On 9db9953 with the day's changes to the countin
 
 ## At the peak
 
-Both runs are of 9db9953, as [the manual](../docs/performance.md#adding-shards-at-the-peak) describes. A step took 190 ms, of which 160 ms are two round trips between regions. The steps did not show in the waits:
+Both runs are of 9db9953, as [another entry](figures-before-the-fifth-release.md#adding-shards-at-the-peak) describes. A step took 190 ms, of which 160 ms are two round trips between regions. The steps did not show in the waits:
 in the first run, the p99 of a whole login over 10 s was 50 to 131 ms before the move, and 55 to 115 ms during it, up to the first kill.
 
 That run, with seed 332545, failed by our own script's fault. Each machine looked for itself whether its member led, up to 0.5 s apart, so the receiver's new leader was killed as well as the old one.

@@ -36,3 +36,33 @@ Its authorization log had no tagged name, and its accounting log had both kinds,
 That run found a bug which the test against the mock had missed: `audit --event upstream` was refused, since the list of events lacked it.
 
 Not run: ISE, the original tac_plus, any load, and the simulation's faults with an upstream.
+
+## Other spellings
+
+We had listed `CORP\alice` as passing a lock. By the code it never passed at all: no principal can have that name, so looking for its lock threw, and it was always denied. Case was folded already.
+The true hole was `alice@corp` under a lock on `alice`, and the reverse.
+
+| Option | Judgement |
+|---|---|
+| Pass on only principals' names | No. A roll-out begins with users whom Latchkey does not know |
+| Normalize Unicode, and check every word of the name | Written, then dropped. It guesses at each upstream's rules, and would have let more odd names through than before |
+| Allow three shapes, check all that share the bare name, and deny the rest | Chosen. The price: `alice@a` and `alice@b` lose their old passwords together |
+
+An alias cannot be decided. In one history `asmith` is the upstream's second name for the locked `alice`, and in the other a colleague. Each packet is the same, since a TACACS+ reply names no account.
+
+## A token's shell from before the switch
+
+| Option | Judgement |
+|---|---|
+| Ask the shard whether the line has an ended login | No. It forgets lines, and every old shell would then need a shard |
+| Have a logout retire the plain name | No. An expiry is no event in the directory |
+| Retire the device's plain names when it gains an upstream | Chosen. It needs no new record, and follows the box through a rename or a removal. Tagged names stay |
+
+The price is a `logins close --device` for a record that was added before its upstream, and when going back from the last step of a roll-out. That needs every region.
+Like any retirement of a device's names, it also makes shells that are older than the horizon count as revoked.
+
+## The real server again
+
+The same tac_plus-ng, on loopback, with both changes: all 66 answers were right, 33 with a shared secret and 33 with PROXY v2.
+The story now also has a token minted before the lock, `bob@corp`, `corp\bob` and `BOB` under the lock, a close, and giving the upstream back over a token's plain-name shell.
+Its authorization log had 12 lines, and none with a tagged name.

@@ -5,7 +5,7 @@ There were 21 violations from seven causes, and 65 good commands that were permi
 
 ## Method
 
-Eight rounds of [`faults/checker/round.py`](../faults/checker/README.md) ran at once, with four CPUs each, fresh seeds, and their disks in memory. Each ran once, and all are here.
+Eight rounds of `faults/checker/round.py` (since removed) ran at once, with four CPUs each, fresh seeds, and their disks in memory. Each ran once, and all are here.
 They had `SCALE=0.3 TIDES=1 STORIES=20 BOXES=600 SLEEPERS=100 TYPISTS=3`. `check.py`, `second.py` and `strict.py` judged the records, and the stories judged themselves.
 The CPUs were 91 to 96% busy at the median, and the recorder stalled for over 1 s in every round. **So the run says more about right answers than about their times.**
 `lies.py` planted 22 of its 23 lies in two rounds, and `second_lies.py` its 12 in one. All were caught. The lie on P12 had no case in those two.

@@ -21,3 +21,21 @@ It now looks each 250 ms until it has a lease, and each second during a cut. On 
 
 A tunnel still takes seven round trips to open, and an idle crowded server still keeps none.
 Opening them with a way's first call, and not its first answer, would save 0.3 s. It was not built, since those handshakes would compete with the one that the call waits for.
+
+### How far is too far
+
+`OneLinkDownTest` now cuts the link under an idle crowded server, which then gets a command and a mint every 250 ms. These are simulated, with one seed.
+
+| Round trip R | 80 ms | 100 ms | 140 ms |
+|---|---|---|---|
+| Requests of 64 that got `no_store` | 0 | 1 | 3 |
+
+We had expected 100 ms to pass, but a command's hold is 1.5 s and not 1.75 s. The rest is counted, and none of it was built.
+
+| Option | Judgement |
+|---|---|
+| Branch `crowd-tunnels` | It opens fewer tunnels, to save CPU, and none sooner |
+| Take the tunnel's welcome for the probe's answer, and send the call with the handshake's last flight | 7 R and 0.3 s in place of 11 R and 0.4 s. That still fails above 170 ms, and 400 ms is allowed |
+| Have a near member ask in the server's name, over its own warm tunnel | It would fit. But a far shard must then trust a member to say which server asks, which changes the threat model |
+
+So this stays a known issue, and now has a test.

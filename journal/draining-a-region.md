@@ -52,8 +52,22 @@ Both drills were single runs on four CPUs, with 300 devices, 20 sessions a secon
 
 After those mends, 120 seeds of `--draining` from 375000000 were clean. `drain.json` passed with devices that list another region's server: the longest gap in a region's answers was 305 ms, the longest mint 512 ms, and the longest first redemption 306 ms. `lost-but-cut.json` passed, unchanged.
 
-## Seeds that still fail
+Later sweeps found more, which [another entry](drains-and-restored-shards.md) traces.
 
-After the fence was narrowed, 2 of 300 fresh `--draining` seeds failed. Neither is traced. In 880190068 a cut region answers a login with `no_store`.
-In 880190291 a second use gets `already_used`, and its resend `unknown_token`. Any change of the code moves such failures to other seeds.
-At 197c92f3, seed 512000026 gave `unknown_token` to the resend of an accepted login.
+## A step that stalls
+
+When the sender was cut off in a step, its 50 devices took no login. Their new home answered every probe, so nobody stood in. And its own servers named no region in their refusal, so a client did not ask for a stand-in.
+
+| Option | Judgement |
+|---|---|
+| The sender takes the step back after a while | No. It cannot know whether its last parcel arrived, so a token could work twice |
+| Copy first, and switch afterwards | No. The same doubt returns for whatever changed since the copy |
+| The receiver serves without the parcel | Not built. That is `--lost` for one step, and would cost IOS its plain names for a day with no admin's word |
+| Stand in, as for a region that is down | Built. It needs no new state, and its names already keep two homes apart |
+
+A mint that allows a stand-in waits 1 s for the step to end. That also covers a cut between the two regions alone, where probing either would succeed.
+Junos needed one more change. Its plain name does not show that a stand-in keeps the login, so the receiver made the redemption wait for the parcel, and it got an error after 1.75 s. The shard now looks at the token.
+
+`StalledStepTest` cuts off each party, in a drain and an undrain. Shells and tokens that are in the parcel still wait for the heal. So does a device that reaches only the cut region.
+
+`DrainIT` ran once with this change, on four CPUs of the eight that it needs, and **failed** one case of three. While the CPUs were full, a restarted server of west lost its lease in the undrain, and denied good commands. We did not trace that. Its next run, on eight CPUs and with later fixes, passed all three.

@@ -37,7 +37,7 @@ was revoked and stopped, and the late start then arrived. The line kept one shel
 ## On separate machines
 
 "The first set" of faults is the half failures in the table further down, and "the second" the regions' faults.
-The [README](../independent-check/README.md#results-on-separate-machines) has the method. These are all the runs up to 0.2.0, which asked for 360 logins a second.
+The [README](../independent-check/README.md#a-cluster-on-other-machines) has the method. These are all the runs up to 0.2.0, which asked for 360 logins a second.
 
 | Commit | Faults | Logins a second | Result |
 |---|---|---|---|
@@ -128,7 +128,42 @@ could not find it. 6d192d7 fixed that. No other rule had a violation. In the sec
 
 ### With a growing region
 
-The [README](../independent-check/README.md#results-on-separate-machines) has the run at 36d2a8c. It was the only full run, and no rule was changed for it.
+**Commit 36d2a8c passed with seed 168420.** Among 1,443,011 calls, every rule had cases and none had a violation.
+
+The run used 19 virtual machines: 2 cores for each of nine store machines, 4 for each of the three directory members and six servers, and 8 for the load.
+Their speeds may differ by up to a factor of two. The regions were 40, 80 and 150 ms apart. There were 1,800 devices, logins lasted 60 s, the ceiling was 45 s,
+and servers took a snapshot every 2 s. The load asked for 200 sessions a second for 545 s.
+
+The seed chose the victims of 64 faults, many of which overlapped. After two minutes, one region grew from one shard to two, on the same three machines.
+
+| Faults | How many |
+|---|---|
+| The network | 3 cuts of a region, one of them past the ceiling; 2 cuts of a link, one of them one way; 3 isolated machines |
+| Processes | 10 kills, 3 reboots and 11 pauses |
+| Members' disks | 7 wipes, 3 rollbacks and 4 slow disks |
+| Servers' snapshots | 2 deleted, 4 replayed and 4 damaged |
+| Machines | 6 single power losses, then a whole region's. Last, a server's machine was destroyed and replaced |
+
+| Rule | Cases | Violations | Rule | Cases | Violations | Rule | Cases | Violations |
+|---|--:|--:|---|--:|--:|---|--:|--:|
+| P1 | 8,189 | 0 | P9 | 53,788 | 0 | D4 | 1,443,011 | 0 |
+| P2 | 13,603 | 0 | P10 | 12,539 | 0 | F1 | 16,669 | 0 |
+| P3 | 1,253 | 0 | P11a | 188,749 | 0 | F2 | 17,070 | 0 |
+| P4 | 296 | 0 | P11b | 59 | 0 | M1 | 8,927 | 0 |
+| P5 | 75,590 | 0 | P12a | 112,326 | 0 | M2 | 2,665 | 0 |
+| P6a | 140,461 | 0 | P12b | 53,014 | 0 | M3 | 11,302 | 0 |
+| P6b | 35,760 | 0 | P12c | 631 | 0 | M4 | 7,327 | 0 |
+| P7a | 28,864 | 0 | P13 | 325,220 | 0 | M5 | 2,219 | 0 |
+| P7b | 2,101 | 0 | A1 | 211,043 | 0 | M6 | 14,696 | 0 |
+| P7c | 671 | 0 | C1 | 1,432 | 0 | S1 | 903,434 | 0 |
+| P8a | 529 | 0 | D1 | 78,568 | 0 | T1 | 1,728 | 0 |
+| P8b | 451 | 0 | D2 | 10,395 | 0 | T2 | 95,576 | 0 |
+| P8c | 1,944 | 0 | D3 | 724,949 | 0 | | | |
+
+The last permit came 0.99 s after "saved", or 2.45 s after a heal. One bad member held up a login for at most 0.82 s, and the slowest answer to a command took 1.90 s.
+Another 39,518 rightful requests went unserved under one of the excuses.
+
+It was the only full run, and no rule was changed for it.
 A trial of 45 s at a8133cd, with seed 1, 7 faults and a growth, tested the set-up first. It had no violation in 115,178 calls, but was too short to give every rule a case.
 
 - The faults were drawn beforehand, so none could wait until its group was whole. A member that had lost its disk was given 20 s without a cut before its group's next kill, pause or disk fault.

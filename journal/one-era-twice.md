@@ -28,3 +28,19 @@ It now hands over what it denies before any image that is 65,536 indexes ahead, 
 
 A salt cannot end the first history's sign-ins below level 5, since a frozen view has no place for one. Branch `admit-era-hold` instead gives witnesses nothing until the clock has left the era, if the era began at its first index or the log's time is ahead.
 That adds up to a minute to such a restore, or two if it took the next era, and fifteen times as much from 2029. Three cases of `OneEraTwiceTest` then **fail**, because they allow a minute for the whole recovery. The other 14 pass.
+
+## The salt in sign-ins
+
+The hold would also have missed the output of one restore that is used again later. From level 5 a sign-in now carries the salt at its epoch, and one of the present era with another salt is revoked. So is an invitation that it made.
+No clock enters into that. A cluster that was never restored has no salt, and its credentials keep their bytes.
+
+| Option | Judgement |
+|---|---|
+| Check bits in the serial, with no new field | No. An engineer's has 40 random bits, and with 20 left one logout would now and then end another sign-in |
+| The salt in the credential's text alone | No. A server reads that before it waits for a lease, and so by a view that may be old |
+| A field of `SignIn` | Chosen. Servers, witnesses and the directory each check it by their own view |
+| End unsalted sign-ins at the upgrade | No. Every cluster that was ever restored would sign everybody out |
+
+A view with no salt yet cannot tell a sign-in of another history from one after an upgrade that it has missed. It answers `no_lease`.
+
+What is left is a sign-in that was issued below level 5. Two frozen views are then the same byte for byte, and so is a sign-in of either.

@@ -60,3 +60,33 @@ No run broke a promise about commands. The design does refuse the job first: for
 
 We had expected the overlooked backlog to drain once the hog was shut out. It stood, since the others alone nearly fill these servers, and refusing the hog costs CPU too.
 Two things are untried. One is to refuse a hog at once, since each of its mints that waits 1.5 s holds a connection, and the model has no handshakes. The other is a run with room for the others, as the real peak has.
+
+## A third design, which the lab could not judge
+
+Branch `admit-hog-bit` has it. It keeps one throttle, and adds one bit to each poll and renewal.
+
+Each cell sums eight runs of `LoadModel` with two servers: the others' mints that were refused. Each row adds to the one above.
+
+| | Usual sessions, 1.4 capacities | 1.7 | Short, 1.7 | Slowest command in ms, where the others alone do not fit |
+|---|--:|--:|--:|--:|
+| As shipped | 629 | 1,515 | 4,519 | 408 |
+| A hog is remembered for 10 s | 506 | 1,080 | 4,033 | 506 |
+| Every server hears that the region has one | 203 | 1,251 | 4,033 | 506 |
+| The others get in up to a backlog of 550 ms, whatever the estimate of the capacity | 0 | 0 | 365 | 802 |
+| The backlog counts 1.6 times for the hog | 0 | 0 | 18 | 778 |
+| A hog asks for 20 a second or more, and the others' privilege ends once the backlog has stood at 500 ms for 1.5 s | 0 | 0 | 0 | 583 |
+
+Our first guess was that holding the hog back sooner would do alone. At 2.5 times, it gave 426, 970 and 7,747. Refusing it at once, with the memory, gave 356, 1,307 and 3,677.
+
+The lab was the one above, with one run in each row. The new build lacked the bit, so a server knew only of a hog that had come to it.
+
+| Scale | Build | Sessions carried a second | The job's told to wait | Others' told to wait | A command's p99 from its send, ms |
+|---|---|--:|--:|--:|--:|
+| 0.45 | As shipped | 153 | 1,313 | 459 of 2,516 | 561 |
+| 0.45 | New | 108 | 2,069 | 691 of 2,563 | 395 |
+| 0.36 | As shipped | 160 | 0 | 0 | 116 |
+| 0.36 | New | 161 | 0 | 0 | 106 |
+
+The new build shut the job out for five seconds before it refused anybody else, where the old one refused both in the same second. But it refused more of the others in all.
+Its overload began five seconds sooner, so we think that the machine was slower then, and the others alone did not fit. Minutes later, nothing overloaded it.
+**The machine's speed varies by more than the range in which this test says anything**, so the design was not merged. It needs alternating runs on a quiet machine.

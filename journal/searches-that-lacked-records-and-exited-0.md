@@ -28,3 +28,10 @@ That was not enough, and `OlderReleasesIT` then failed. The records of 0.1.0 get
 A server now says that its files are unread until all have numbers, and does not rest meanwhile. `aSearchWaitsForOldFilesToGetTheirNumbers` holds that.
 
 Left: a server of 0.1.0 that is down through the upgrade is unknown until it starts. If all three members restart while old files are still being copied, they no longer count that server as new.
+
+### Both, later
+
+A member now keeps the servers with uncopied files on its disk, at every level. A server gets there by naming records that no member holds, or by polling the witness at level 1. It leaves once members hold all that one of its reports names.
+We did not save every newcomer: one that dies before it has read its files would then spoil searches for good.
+
+A server that never ran beside a member of this release stays unknown. Release 0.1.0 wrote down no servers, so every disk that can be reached is the same as if it had never existed.

@@ -16,7 +16,7 @@ A device takes an error for a dead server, so a mistyped or expired token had th
 | Move each receipt with its device | No. Receipts are packed by age, so every step would decode all of them |
 | Copy an even share of the remaining receipts in each step | Built. A receipt is final, so a copy is as good as the original |
 
-A copy may thus lie on any shard of the host. `TokenSearch` asks the device's shard first, and the others only if that one knows nothing.
+Receipts [now go with their devices](drains-and-restored-shards.md) after all. With even shares, a copy could lie on any shard of the host. `TokenSearch` asks the device's shard first, and the others only if that one knows nothing.
 A token is unknown once its own shard says so, or once all shards outside its region do and the directory's majority confirms that the drain still stands. Without that last check, a server that had missed an `undrain` would refuse a good new token.
 
 `drain` also returns 2 s after its last step, since a server may be that far behind and still ask the old home. The drill uses the same code, so it switches the region off 2 s later than before. The failing request came 6 s after, and the simulated test has no such wait.

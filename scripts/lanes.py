@@ -70,7 +70,7 @@ NEEDS = {
     "LateRequestsIT": Need(8, 35),
     "OperationsIT": Need(8, 35),
     "ApiIT": Need(8, 25),
-    "DeployingIT": Need(8, 25),
+    "DeployingIT": Need(8, 110),
     "WarmUpIT": Need(8, 25),
     "ReleasesAgreeIT": Need(4, 400),
     "PlantedBugsIT": Need(4, 50),

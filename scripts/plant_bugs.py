@@ -19,7 +19,9 @@ JDK = Path(os.environ["JAVA_HOME"], "bin") if "JAVA_HOME" in os.environ else Pat
 
 # Each bug is a list of (file, code, replacement). White space in the code matches any.
 BUGS: dict[str, list[tuple[str, str, str]]] = {
-    "no-receipt": [("store/Tokens", "keep(receipt, token.minted().signIn().principal());", "")],
+    "no-receipt": [
+        ("store/Tokens", "keep(receipt, minted.signIn().principal(), minted.device());", "")
+    ],
     "a-late-witness-hands-nothing-over": [("store/EraCrossing", "&& crosses(part)", "&& false")],
     "a-late-witness-takes-an-early-image": [
         ("directory/DirectoryClient", "completedFuture(found.index())", "completedFuture(0L)")

@@ -8,15 +8,16 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 HEAL_S = 10
+CLOCK_SLACK_S = 0.5
 
 
 class Judge:
-    def __init__(self, folder):
+    def __init__(self, folder, retell=lambda row: row):
         self.folder, self.rows = folder, defaultdict(list)
-        self.cases, self.broken = Counter(), defaultdict(list)
+        self.cases, self.held, self.broken = Counter(), defaultdict(list), defaultdict(list)
         for row in map(json.loads, (folder / "record.jsonl").read_text().splitlines()):
-            self.rows[row["op"]].append(row)
-        self.mints = {it["id"]: it for it in self.rows["mint"] if it["got"] == "yes"}
+            self.rows[row["op"]].append(retell(row))
+        self.mints = {it["id"]: it for it in self.rows["mint"] if it["id"]}
         self.marks = {it["id"]: it for it in self.rows["revoke"]}
         self.shown = defaultdict(lambda: defaultdict(list))
         for row in self.rows["redeem"]:
@@ -24,8 +25,7 @@ class Judge:
 
     def case(self, rule, holds, row):
         self.cases[rule] += 1
-        if not holds:
-            self.broken[rule].append(row)
+        (self.held if holds else self.broken)[rule].append(row)
 
     def during(self, row, *kinds, after=0):
         return [
@@ -34,11 +34,18 @@ class Judge:
             if it["what"] in kinds and it["t"] <= row["end"] and row["t"] <= it["end"] + after
         ]
 
+    def is_down(self, row):
+        faults = self.during(row, "off", "server off", "frozen")
+        return any(it["whom"] == row["at"] for it in faults)
+
     def tokens(self):
         for requests in self.shown.values():
             won = [rows for rows in requests.values() if any(it["got"] == "yes" for it in rows)]
-            if len(requests) > 1:
-                self.case("P1 a token works once", len(won) < 2, won and won[-1][0])
+            if won and len(requests) > 1:
+                last = [rows for rows in (won[1:] or requests.values()) if rows is not won[0]][-1][
+                    0
+                ]
+                self.case("P1 a token works once", len(won) < 2, last)
             for rows in requests.values():
                 decided = [it for it in rows if it["got"] in ("yes", "no")]
                 for row in decided[1:]:
@@ -62,8 +69,8 @@ class Judge:
         rightful = list(self.rows["attempt"])
         for rows in attempts.values():
             won = [it for it in rows if it["got"] == "yes"]
-            if len({it["request"] for it in rows}) > 1:
-                self.case("SSO works once", len({it["request"] for it in won}) < 2, rows[0])
+            if others := won and [it for it in rows if it["request"] != won[0]["request"]]:
+                self.case("SSO works once", len({it["request"] for it in won}) < 2, others[0])
             for row in won[1:]:
                 self.case("SSO a retry gets the same sign-in", row["id"] == won[0]["id"], row)
             rightful += [it for it in rows if it["request"] == (won or rows)[0]["request"]]
@@ -87,13 +94,13 @@ class Judge:
             if row["at"] == "west":
                 cuts = self.during({"t": mark["t"], "end": due}, "cut", "frozen", after=HEAL_S)
                 due = max([due, *(it["end"] + HEAL_S for it in cuts)])
-                if row["got"] == "silent" and self.during(row, "off", "server off", "frozen"):
-                    continue
+            if row["got"] == "silent" and self.is_down(row):
+                continue
             if row["t"] > due:
                 self.case("P6 a revoked shell is denied", row["got"] == "no", row)
 
     def excuse(self, row, mint):
-        if row["at"] == "west" and self.during(row, "off", "server off", "frozen"):
+        if self.is_down(row):
             return "the server is down"
         keepers = {mint["stand_in"] or mint["region"]}
         if keepers == {"west"}:
@@ -112,7 +119,7 @@ class Judge:
                     return "a cut in the middle of a drain"
             elif self.during(row, "drain", after=600) and self.during(row, "off", after=3):
                 keepers = {"east"}
-        if row["op"] == "mint" and row["at"] != "west":
+        if row["op"] == "mint" and row["at"] != "west" and row["may_stand_in"]:
             faults = self.during(row, "cut", "off", "frozen")
             is_early = any(row["t"] < it["t"] + 10 for it in faults)
             return "a stand-in has 10 s" if is_early and keepers == {"west"} else None
@@ -121,10 +128,20 @@ class Judge:
         if (row["at"] == "west") != ("west" in keepers) and self.during(row, "cut", after=3):
             return "across the cut"
 
+    def is_in_its_window(self, row, opens, closes):
+        """Judges a request that is surely outside it. A resend counts from its first copy."""
+        copies = self.shown[row["id"]][row["request"]] if row["op"] == "redeem" else [row]
+        began = min(it["t"] for it in copies)
+        if row["end"] < opens - CLOCK_SLACK_S or began > closes + CLOCK_SLACK_S:
+            self.case(f"GRANT no {row['op']} outside its window", row["got"] != "yes", row)
+        return opens + CLOCK_SLACK_S < began and row["end"] < closes - CLOCK_SLACK_S
+
     def service(self):
         for row in self.rows["mint"] + self.rows["redeem"] + self.rows["command"]:
             mint, mark = self.mints.get(row["id"], row), self.marks.get(row["id"])
             if mint["kind"] == "after" or (mark and mark["t"] < row["end"]):
+                continue
+            if mint["window"] and not self.is_in_its_window(row, *mint["window"]):
                 continue
             if row["op"] == "redeem":
                 rivals = [
@@ -133,7 +150,11 @@ class Judge:
                     for it in rows
                     if request != row["request"] and it["got"] != "no" and it["t"] < row["end"]
                 ]
-                if rivals or row["end"] > mint["t"] + 58:
+                if row["end"] > mint["t"] + 58:
+                    continue
+                if rivals:
+                    if not self.excuse(row, mint):
+                        self.case("P11 a second use is decided", row["got"] in ("yes", "no"), row)
                     continue
             if excuse := self.excuse(row, mint):
                 self.case(f"~ {row['op']}: {excuse}", row["got"] == "yes", row)
@@ -163,7 +184,7 @@ class Judge:
                         key = "change", row["request"]
                     self.case(f"P13 each {op} has its record", key in kept, row)
 
-    def report(self):
+    def judge(self):
         self.tokens()
         self.sign_ons()
         self.revocations()
@@ -174,6 +195,9 @@ class Judge:
             self.case("the round ran to its end", False, {"t": 0})
         for row in self.rows["cli"] + self.rows["crash"]:
             self.case("commands and scripts succeed", row.get("got") == 0, row)
+        return self
+
+    def report(self):
         stood_in = sum(bool(it["stand_in"]) for it in self.mints.values())
         print(f"{self.folder}: {stood_in} tokens of stand-ins, {len(self.rows['stall'])} stalls")
         for rule, count in sorted(self.cases.items()):
@@ -194,4 +218,4 @@ class Judge:
 
 
 if __name__ == "__main__":
-    sys.exit(any([Judge(Path(folder)).report() for folder in sys.argv[1:]]))
+    sys.exit(any([Judge(Path(folder)).judge().report() for folder in sys.argv[1:]]))

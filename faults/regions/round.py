@@ -23,6 +23,8 @@ import blackbox
 import core_kit
 import traffic
 import trail
+from judge import HEAL_S
+from labs import Lab
 from sign_ons import SignOns
 from users import Users
 
@@ -30,7 +32,7 @@ from users import Users
 class Round:
     def __init__(self, lab, users):
         self.lab, self.users, self.dead = lab, users, []
-        west = lab.regions[0]
+        west, self.members = lab.regions[0], 12
         self.west = [it["id"] for it in (*west["servers"], *west["stores"], west["directory"])]
 
     @contextlib.contextmanager
@@ -55,7 +57,7 @@ class Round:
 
     def command(self, *words):
         began = self.users.time()
-        line = ["./latchkey", *words, "--lab", self.lab.dir]
+        line = [*self.lab.pinned, "./latchkey", *words, "--lab", self.lab.dir]
         done = subprocess.run(line, capture_output=True, text=True, stdin=subprocess.DEVNULL)
         said = done.stderr[-300:]
         self.users.note("cli", began, words=words, got=done.returncode, why=said)
@@ -78,7 +80,7 @@ class Round:
     def is_well(self):
         reply = self.users.api("central", "/v1/cluster", None, self.users.admin)
         states = [it.get("state") for at in reply.get("regions", []) for it in at["processes"]]
-        return sum(it in ("leader", "follower") for it in states) == 12 and all(
+        return sum(it in ("leader", "follower") for it in states) == self.members and all(
             traffic.ready(self.lab, it, 0.01) is not None for it in self.users.servers.values()
         )
 
@@ -213,6 +215,67 @@ class Round:
             for batch in range(4):
                 self.add_devices(batch)
 
+    @contextlib.contextmanager
+    def link_down(self, region, peer, *how):
+        with self.span("link down", f"{region} {peer}"):
+            self.lab.do("cut", region, "--peer", peer, *how)
+            yield
+            self.lab.do("heal", region, "--peer", peer)
+
+    def plan_link(self):
+        """The third region carries the traffic, so the judge excuses nothing."""
+        for how in ([], ["--one-way"], []):
+            with self.link_down(*random.sample(list(self.users.servers), 2), *how):
+                time.sleep(random.uniform(8, 16))
+            time.sleep(random.uniform(5, 10))
+        with self.link_down("west", "east"), self.moving("east"):
+            pass
+
+    def plan_grow(self):
+        for region in ("west", "east"):
+            with self.span("grow", region):
+                self.lab.do("grow", region, "--shards", "2")
+            self.members += 3
+            self.kill(self.leader(f"{region}-store-1"))
+            self.revive()
+        with self.moving("east") as reach:
+            reach(0.3)
+            self.kill(self.leader("west-store-1"))
+        self.revive()
+
+    def reinstall(self, names, is_new=True):
+        for name in names:
+            self.lab.install(name, is_new)
+            with self.span("server off" if "server" in name else "restart", name.split("-")[0]):
+                self.signal(random.choice([signal.SIGTERM, signal.SIGKILL]), name)
+                self.wait(f"{name} ends", lambda: not traffic.alive(self.lab, name))
+                self.lab.do("kill", name)
+                self.dead.append(name)
+                self.revive()
+            self.command("status", "--wait", "60")
+
+    def plan_upgrade(self):
+        """Mixed releases meet a cut, some go back, all go forward, and the level is committed."""
+        parts = [(*it["servers"], *it["stores"], it["directory"]) for it in self.lab.regions]
+        names = [it["id"] for part in parts for it in part]
+        random.shuffle(names)
+        self.reinstall(names[:8])
+        with self.cut():
+            time.sleep(10)
+        time.sleep(HEAL_S)
+        self.reinstall(names[5:8], is_new=False)
+        self.reinstall(names[5:])
+        with self.span("commit", "all"):
+            self.command("upgrade")
+        time.sleep(2)
+        self.users.use_level_5()
+        time.sleep(6)
+        self.kill(self.leader("west-store-0"))
+        self.revive()
+        time.sleep(3)
+        with self.cut():
+            time.sleep(15)
+
     def plan_sso(self):
         for fault in (self.pause, self.kill):
             fault(self.leader("directory"))
@@ -267,8 +330,11 @@ def main(folder, plan, seed, rate="8"):
     random.seed(int(seed))
     options = "--brief --servers 1 --wan-rtt 80ms --devices 2400 --region-share 3,1,1 --jobs 700"
     options += " --set staleness_ceiling=20s" * (plan == "drain")
-    with blackbox.Lab(*options.split()) as lab, open(out / "record.jsonl", "w", 1) as file:
+    lab = Lab(*options.split(), checkout=os.environ["EARLIER"] if plan == "upgrade" else ".")
+    with lab, open(out / "record.jsonl", "w", 1) as file:
         users = (SignOns if plan == "sso" else Users)(lab, file, float(rate))
+        if plan != "upgrade":
+            users.use_level_5()
         users.start()
         try:
             time.sleep(12)

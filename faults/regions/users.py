@@ -18,6 +18,7 @@ from traffic import hostport
 
 now = time.monotonic
 NO_ANSWER = (OSError, Unsent)
+WINDOWS = 40
 
 
 class Users:
@@ -33,6 +34,26 @@ class Users:
         self.victims = collections.deque(jobs[20:])
         self.devices = [it for it in lab.facts["devices"] if it["platform"] in DIALECTS]
         random.shuffle(self.devices)
+        self.has_stand_ins, self.timed = False, []
+
+    def use_level_5(self):
+        """Mints may now ask for a stand-in, and some jobs get a role for one short window each."""
+        jobs, start = [self.victims.popleft() for _ in range(WINDOWS)], time.time()
+        grants, timed, offset = [], [], self.time() - start
+        for turn, job in enumerate(jobs):
+            opens = int(start) + 6 + 4 * turn
+            window = {"from": opens, "until": opens + random.randint(5, 20)}
+            grant = dict(name=job["name"], role="operator", principals=[job["name"]])
+            times = {key: time.strftime("%FT%TZ", time.gmtime(it)) for key, it in window.items()}
+            grants.append({**grant, "device_groups": ["*"], **times})
+            sign_in = self.sign_in(self.anywhere(), job["key"])
+            timed.append({**sign_in, "window": [it + offset for it in window.values()]})
+        principals = [{"name": job["name"], "kind": "job", "groups": []} for job in jobs]
+        body = {"request_id": str(uuid.uuid4()), "principals": principals, "grants": grants}
+        reply = self.api("east", "/v1/changes", body, self.admin)
+        assert reply.get("outcome") == "saved", reply
+        time.sleep(2)
+        self.has_stand_ins, self.timed = True, timed
 
     def time(self):
         return round(now() - self.zero, 3)
@@ -78,6 +99,11 @@ class Users:
                 self.spawn(self.stolen_session, self.victims.pop(), device)
             else:
                 self.spawn(self.good_session, self.good[int(20 * random.random() ** 2)], device)
+            near = [
+                it for it in self.timed if it["window"][0] - 3 < self.time() < it["window"][1] + 3
+            ]
+            if near and random.random() < 0.2:
+                self.spawn(self.timed_session, random.choice(near), device)
 
     def anywhere(self):
         return random.choice(list(self.servers))
@@ -103,11 +129,12 @@ class Users:
     def mint(self, sign_in, device, kind):
         for at in self.route(device):
             body = {"device": device["name"]}
-            if at != device["region"]:
+            if at != device["region"] and self.has_stand_ins:
                 body["stand_in"] = True
             began, reply = self.time(), self.api(at, "/v1/tokens", body, sign_in["credential"])
             facts = {key: reply.get(key) for key in ("id", "user", "stand_in")}
             facts.update({key: device[key] for key in ("name", "region", "platform")})
+            facts.update(window=sign_in.get("window"), may_stand_in="stand_in" in body)
             self.note("mint", began, at=at, got=reply.get("code", "yes"), kind=kind, **facts)
             if "token" in reply:
                 return {**reply, "box": device, "sign_in": sign_in["id"]}
@@ -122,7 +149,7 @@ class Users:
         try:
             if box["platform"] == "junos":
                 to, who = hostport(server["radius"]), who._replace(port=str(line))
-                code, why = radius.log_in(to, *sender, who, token["token"], request, False)
+                code, why, _ = radius.log_in(to, *sender, who, token["token"], request, False)
                 got = {radius.ACCEPT: "yes", radius.REJECT: "no"}[code]
             else:
                 to, session = hostport(server["tacacs"]), int.from_bytes(request[:4], "big")
@@ -178,6 +205,11 @@ class Users:
         line = next(self.numbers)
         if token := self.log_in(sign_in, device, "good", line):
             self.type(token, line, random.choice([3, 10, 30, 120]))
+
+    def timed_session(self, sign_in, device):
+        line = next(self.numbers)
+        if token := self.log_in(sign_in, device, "timed", line):
+            self.type(token, line, 25)
 
     def stolen_session(self, job, device):
         """A revoked shell, with a login of its user on its line before it and another after it."""

@@ -18,6 +18,7 @@ import blackbox
 import core_kit
 import traffic
 from blackbox import expect
+from labs import Lab
 
 INSIDE, OUTSIDE = "192.0.2.5", "192.0.2.16"
 SLACK_S = 0.5
@@ -185,7 +186,7 @@ def window(lab, admin, user):
 
 
 def main():
-    with blackbox.Lab(*"--brief --servers 1 --wan-rtt 80ms --jobs 30".split()) as lab:
+    with Lab(*"--brief --servers 1 --wan-rtt 80ms --jobs 30".split()) as lab:
         admin = User(lab, {"name": "", "key": lab.facts["admin_key"]})
         alice, bob, carol = (User(lab, job) for job in itertools.islice(lab.jobs(), 3))
         change(admin, principals=[alice.in_groups("night"), bob.in_groups(), carol.in_groups()])

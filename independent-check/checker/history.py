@@ -25,6 +25,7 @@ class History:
     def __init__(self, record):
         self.run = record.run
         self.audited = record.audited
+        self.log = grouped(record.log or (), lambda entry: entry["event"])
         self.calls = sorted(record.calls, key=lambda call: call.sent)
         self._by_op = grouped(self.calls, lambda call: call.op)
         faults = with_recoveries(record.faults, self.of("status", "members"))

@@ -3,7 +3,7 @@
 import collections
 
 from checker import audit, bad_machines, cuts, devices, feed, names, revocations, service
-from checker import single_use
+from checker import open_shells, single_use
 from checker.history import History
 from record import to_json
 
@@ -13,6 +13,7 @@ RULES = [
     single_use.codes,
     single_use.token_bounds,
     revocations.deadlines,
+    revocations.finality,
     revocations.indexes,
     revocations.blocks,
     names.retired,
@@ -34,6 +35,11 @@ RULES = [
     devices.replies,
     devices.accounting,
     audit.successes,
+    audit.searches,
+    audit.changes,
+    audit.logins,
+    open_shells.listings,
+    open_shells.disconnects,
 ]
 SHOWN_VIOLATIONS, SHOWN_ENTRIES, SHOWN_CHARACTERS = 5, 8, 500
 

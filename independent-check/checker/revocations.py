@@ -57,6 +57,17 @@ def _proves_a_mark(history, call: Call) -> bool:
     return call.says_revoked or (call.is_verdict and not expired)
 
 
+def finality(history):
+    tally = Tally("P6c", "a server that has denied a shell as revoked never permits it again")
+    for calls in grouped(history.of("command"), lambda call: (call.request, call.server)).values():
+        denial = next((call for call in calls if call.says_revoked), None)
+        opened = any(copy.answer == YES for copy in history.redemptions(calls[0]))
+        for call in calls if denial and opened else ():
+            if call.sent > denial.got and call.answer in (YES, NO):
+                tally.case(call.answer == NO, "denied as revoked, then permitted", denial, call)
+    yield tally
+
+
 def indexes(history):
     """A directory that forgot a change would give its index to another."""
     tally = Tally("M1", "a change applies once, at an index above all earlier ones")
@@ -70,6 +81,8 @@ def indexes(history):
             highest = max(highest or first, first, key=lambda call: call.index)
         elif len({call.index for call in change.saves}) > 1:
             tally.case(False, "one request id was saved at two indexes", *change.saves)
+        elif any(c.reason == "conflict" and c.sent > change.saved for c in change.attempts):
+            tally.case(False, "the retry of a saved change was turned down", *change.attempts)
         elif highest:
             tally.case(first.index > highest.index, "the index did not rise", highest, first)
     yield tally

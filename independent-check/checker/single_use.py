@@ -14,11 +14,12 @@ def tokens(history):
 
 
 def retransmits(history):
-    tally = Tally("P2", "a retransmit gets the same answer")
+    tally = Tally("P2", "a retransmit gets the same answer and attributes")
     for copies in history.copies("redeem").values():
         decided = [copy for copy in copies if copy.answer in (YES, NO)]
         if len(decided) > 1:
-            in_time = {copy.answer for copy in decided if copy.got < copies[0].sent + RECEIPT_S}
+            kept_until = copies[0].sent + RECEIPT_S
+            in_time = {(copy.answer, copy.attributes) for copy in decided if copy.got < kept_until}
             refused_at = min((copy.got for copy in decided if copy.answer == NO), default=None)
             turned = refused_at and any(c.answer == YES and c.sent > refused_at for c in decided)
             tally.case(len(in_time) < 2 and not turned, "the copies' answers differ", *copies)

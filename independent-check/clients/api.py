@@ -90,6 +90,18 @@ class Api:
             self._ask(call, server, "/v1/tokens", {"device": device_name}, sign_in)
         return call
 
+    def look_up(self, server, admin: SignIn, token: Token, request: str) -> Call:
+        """Notes the state in which a whole listing shows this token's login, if it does."""
+        path = f"/v1/logins?principal={token.user}&device={token.device.name}&limit=1000"
+        facts = {"user": token.user, "device": token.device.name, "token": token.id}
+        with recorded(self._writer, "list", server, request=request, **facts) as call:
+            page = self._ask(call, server, path, None, admin)
+            if page.get("unanswered") or page.get("next"):
+                call.answer = UNDECIDED
+            states = (row["state"] for row in page.get("logins", ()) if row["token"] == token.id)
+            call.text = next(states, "")
+        return call
+
     def send(self, server, path, body=None, bearer=None):
         """Any other request. It is not recorded. Returns the status and the body."""
         return self._https.send(server.api, path, body, bearer)

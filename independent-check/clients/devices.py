@@ -1,8 +1,10 @@
 """What each platform of device asks, in its own dialect. Every call is recorded."""
 
 import copy
+import hashlib
 import ipaddress
 import secrets
+import socket
 import time
 from collections import namedtuple
 
@@ -97,8 +99,10 @@ class Devices:
         with self._recorded("redeem", server, use, **facts) as call:
             if use.over_radius:
                 sender = _radius_sender(server, use)
-                code, message = radius.log_in(*sender, password, use.protocol_id, self._proxy)
+                code, message, body = radius.log_in(*sender, password, use.protocol_id, self._proxy)
                 _note(call, RADIUS_ANSWERS, code, message)
+                if call.answer == YES:
+                    call.attributes = hashlib.sha256(body).hexdigest()[:16]
             else:
                 who = use.who(use.dialect.login_port)
                 with self._exchange(server, device, use.protocol_id) as exchange:
@@ -150,6 +154,12 @@ class Devices:
             words.append("reason=reload")
             self._keep(call, server, device, tacacs.Who("", "", ""), tacacs.START, words)
         return call
+
+    def take_disconnect(self, listener: socket.socket, secret: str, logins: dict) -> None:
+        """Records the request if it is for one of these logins, each a server and a Use by port."""
+        if login := logins.get(radius.take_disconnect(listener, secret)):
+            with self._recorded("disconnect", *login) as call:
+                call.answer = YES
 
     def _keep(self, call: Call, server, device, who: tacacs.Who, flag: int, words: list) -> None:
         with self._exchange(server, device, secrets.token_bytes(4)) as exchange:

@@ -1,4 +1,4 @@
-"""RADIUS: a PAP login (RFC 2865, with RFC 3579 §3.2's signature) and accounting (RFC 2866)."""
+"""RADIUS: a signed PAP login (RFC 2865, RFC 3579), accounting (RFC 2866), disconnects (RFC 5176)."""
 
 import hashlib
 import hmac
@@ -10,6 +10,7 @@ from clients.errors import Garbled, Unsent
 
 TIMEOUT_S = 5
 ACCESS_REQUEST, ACCEPT, REJECT, ACCOUNTING_REQUEST, ACCOUNTING_RESPONSE = 1, 2, 3, 4, 5
+DISCONNECT_REQUEST, DISCONNECT_ACK = 40, 41
 STATUS_TYPES = {"start": 1, "stop": 2}
 USER_NAME, USER_PASSWORD, NAS_IP_ADDRESS, NAS_PORT = 1, 2, 4, 5
 REPLY_MESSAGE, CALLING_STATION_ID, MESSAGE_AUTHENTICATOR = 18, 31, 80
@@ -18,7 +19,7 @@ SIGNATURE = slice(22, 38)  # of a packet whose first attribute is Message-Authen
 
 
 def log_in(server, device_address, secret, who, password, authenticator, proxy):
-    """Returns the reply's code and message. The same authenticator makes the same packet."""
+    """Returns the reply's code, message and attributes. An authenticator fixes the packet."""
     key = secret.encode()
     attributes = [
         (MESSAGE_AUTHENTICATOR, bytes(16)),
@@ -32,7 +33,22 @@ def log_in(server, device_address, secret, who, password, authenticator, proxy):
     signed[SIGNATURE] = bytes(16)
     if reply[20:22] != request[20:22] or hmac.digest(key, signed, "md5") != reply[SIGNATURE]:
         raise Garbled("Message-Authenticator is wrong, or is not first")
-    return reply[0], _attributes(reply).get(REPLY_MESSAGE, b"").decode(errors="replace")
+    message = _attributes(reply).get(REPLY_MESSAGE, b"").decode(errors="replace")
+    return reply[0], message, reply[SIGNATURE.stop :]
+
+
+def take_disconnect(listener: socket.socket, secret: str) -> int:
+    """Acknowledges one Disconnect-Request, and returns its NAS-Port, or 0 if it has none."""
+    key = secret.encode()
+    request, sender = listener.recvfrom(4096)
+    expected = hashlib.md5(request[:4] + bytes(16) + request[20:] + key).digest()
+    if request[0] != DISCONNECT_REQUEST or request[4:20] != expected:
+        raise Garbled("a wrong code or Request Authenticator")
+    reply = _packet(DISCONNECT_ACK, request[1], expected, [(MESSAGE_AUTHENTICATOR, bytes(16))])
+    reply[SIGNATURE] = hmac.digest(key, reply, "md5")
+    reply[4:20] = hashlib.md5(reply + key).digest()
+    listener.sendto(reply, sender)
+    return int.from_bytes(_attributes(request).get(NAS_PORT, b""), "big")
 
 
 def account(server, device_address, secret, who, op, session_id, times, proxy):

@@ -107,6 +107,7 @@ class Fleet:
             by_name=[device.name for device in self.devices if ignores_address(device.platform)],
             no_fallback=[device.name for device in self.devices if device.no_fallback],
             seed=plan.seed,
+            whole_log=plan.whole_log,
         )
 
 

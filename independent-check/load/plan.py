@@ -13,3 +13,4 @@ class Plan:
     sessions_per_s: float = 30
     # For a machine with few CPUs: one flood, one bulk change, and one process at fault at a time.
     gentle: bool = False
+    whole_log: bool = True  # also reads back the records of marks and edits, which takes seconds

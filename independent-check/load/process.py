@@ -7,7 +7,7 @@ import threading
 import time
 import traceback
 
-from load import codes, estate, flood, revocations, sessions, watch
+from load import codes, estate, flood, open_shells, revocations, sessions, watch
 from load.stage import Stage
 
 # In each process, beside its share of the plan's sessions.
@@ -64,6 +64,11 @@ def _run(number, fleet, folder, plan, ends_at, proxy):
         # On a lab, whoever causes a fault notes when it is over.
         if proxy and server in stage.fleet.servers_in(server.region)[:2]:
             begin(watch.watch_the_members, server)
+    # A device that is named by PROXY v2 has no address of its own to listen at.
+    for story in (open_shells.list_them, open_shells.await_disconnects)[: 1 if proxy else 2]:
+        own_rng = random.Random(f"{plan.seed} {story.__name__}")
+        if number == count - 1:
+            threading.Thread(target=story, args=(stage, own_rng)).start()
     arrivals = {story: rate / 3 if plan.gentle else rate for story, rate in ARRIVALS_PER_S.items()}
     arrivals[sessions.job_session] = plan.sessions_per_s / count
     stories, rates = zip(*arrivals.items())

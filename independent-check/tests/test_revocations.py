@@ -9,7 +9,7 @@ class Deadlines(Story):
         self.command(12.1, **REVOKED)
         self.holds("P6a")
         self.command(12.2)
-        self.breaks("P6a")
+        self.breaks("P6a", "P6c")
 
     def test_a_cut_region_has_ten_seconds_from_the_heal(self):
         self.fault("cut", "west", 5, 40)
@@ -18,7 +18,7 @@ class Deadlines(Story):
         self.command(50.1, **REVOKED)
         self.holds("P6b")
         self.command(50.2)
-        self.breaks("P6b")
+        self.breaks("P6b", "P6c")
 
     def test_neither_a_pause_nor_another_regions_cut_moves_the_deadline(self):
         self.fault("pause", "west-server", 5, 20)
@@ -89,7 +89,7 @@ class Restarts(Story):
         self.command(30, **REVOKED)
         self.holds("P5")
         self.command(31)
-        self.breaks("P5", "P6a")
+        self.breaks("P5", "P6a", "P6c")
 
     def test_an_index_given_twice_shows_a_forgotten_change(self):
         self.revoke(10, "x", index=5)
@@ -104,7 +104,7 @@ class Restarts(Story):
         self.command(30, **REVOKED)
         self.holds("P9")
         self.command(31)
-        self.breaks("P9", "P6a")
+        self.breaks("P9", "P6a", "P6c")
 
     def test_a_mark_once_enforced_holds_even_before_its_deadline(self):
         self.fault("cut", "west", 10.2, 60)
@@ -112,7 +112,7 @@ class Restarts(Story):
         self.command(11, **REVOKED)
         self.fault("delete_snapshots", "west-server", 15, 16)
         self.command(30)
-        self.breaks("P9")
+        self.breaks("P9", "P6c")
 
 
 class Blocks(Story):
@@ -160,3 +160,19 @@ class Blocks(Story):
         self.holds("M6")
         self.mint(16, "v")
         self.breaks("M6")
+
+
+class Finality(Story):
+    def test_a_server_takes_no_denial_back_even_before_the_deadline(self) -> None:
+        self.revoke(10)
+        self.command(10.1, **REVOKED)
+        self.command(10.2, **REVOKED)
+        self.command(10.3, server="east")
+        self.holds("P6c")
+        self.command(10.4)
+        self.breaks("P6c")
+
+    def test_the_retry_of_a_saved_change_is_no_conflict(self) -> None:
+        self.revoke(10, request="c")
+        self.revoke(11, request="c", answer=NO, reason="conflict")
+        self.breaks("M1", "S1")

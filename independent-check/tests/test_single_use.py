@@ -16,6 +16,10 @@ class Tokens(Story):
         self.redeem(59, "r", **USED)
         self.breaks("P2", "S1")
 
+    def test_a_resend_with_other_attributes_breaks_p2(self):
+        self.redeem(30, "r", attributes="others")
+        self.breaks("P2")
+
     def test_a_refusal_turned_into_a_login_breaks_p2_however_late(self):
         self.mint(1, "u")
         self.revoke(2, "u")

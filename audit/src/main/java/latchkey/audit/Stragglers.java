@@ -51,6 +51,7 @@ final class Stragglers {
   private final Map<String, Deque<Heard>> servers = new HashMap<>();
   private final Map<Loss, Long> lostAtMs = new HashMap<>();
   private final Set<Loss> logged = new HashSet<>();
+  private final Set<String> loggedOldFiles = new HashSet<>();
   private volatile boolean awaitsAServer;
 
   /** Servers that are new to this member, whose old files may be on no member yet. */
@@ -105,7 +106,9 @@ final class Stragglers {
 
   /** For any thread. Whether a server may have files from before members kept its records. */
   boolean awaitsOldFiles() {
-    return loop.monotonicMs() - uncopiedAtMs < GONE_MS || !newcomers.isEmpty();
+    return loop.monotonicMs() - uncopiedAtMs < GONE_MS
+        || !newcomers.isEmpty()
+        || !writers.withOldFiles().isEmpty();
   }
 
   /** See {@link Members.Listener#answered}. */
@@ -183,7 +186,7 @@ final class Stragglers {
 
   private void settleLosses() {
     recall();
-    newcomers.removeIf(this::hasNothingOld);
+    settleOldFiles();
     lostAtMs.entrySet().removeIf(it -> isMadeGood(it.getKey(), it.getValue()));
     awaitsAServer = !lostAtMs.isEmpty();
     logged.retainAll(lostAtMs.keySet());
@@ -198,13 +201,37 @@ final class Stragglers {
         });
   }
 
-  /** One that went before it had read its files never named any, and is not waited for. */
+  /** A newcomer that went before it had read its files never named any, and is not waited for. */
+  private void settleOldFiles() {
+    newcomers.removeIf(it -> hasNothingOld(it) || (isGone(it) && !hasReadItsFiles(it)));
+    newcomers.stream().filter(this::hasReadItsFiles).forEach(writers.withOldFiles()::add);
+    writers.withOldFiles().removeIf(this::hasNothingOld);
+    for (String server : writers.withOldFiles()) {
+      if (isGone(server) && loggedOldFiles.add(server)) {
+        LOG.warn(
+            "{} may have old audit files that no member has. Searches name this region until that server, or a replacement with its id, has reported",
+            server);
+      }
+    }
+  }
+
   private boolean hasNothingOld(String server) {
-    Deque<Heard> heard = requireNonNull(servers.get(server));
-    Heard last = heard.getLast();
-    return heard.stream().anyMatch(it -> isHeld(it, List.of()))
-        || (loop.monotonicMs() - last.atMs() > GONE_MS
-            && last.unshared().records().containsAll(Disclosure.unreadOf(server)));
+    Deque<Heard> heard = servers.get(server);
+    return heard != null
+        && heard.stream().anyMatch(it -> !it.equals(recalled) && isHeld(it, List.of()));
+  }
+
+  private boolean hasReadItsFiles(String server) {
+    return !lastOf(server).unshared().records().containsAll(Disclosure.unreadOf(server));
+  }
+
+  private boolean isGone(String server) {
+    return loop.monotonicMs() - Math.max(lastOf(server).atMs(), uncopiedAtMs) > GONE_MS;
+  }
+
+  private Heard lastOf(String server) {
+    Deque<Heard> heard = servers.get(server);
+    return heard == null ? recalled : heard.getLast();
   }
 
   private boolean isMadeGood(Loss loss, long atMs) {

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 public final class Writers {
   private final Set<String> heard = ConcurrentHashMap.newKeySet();
   private final Set<String> unfinished = ConcurrentHashMap.newKeySet();
+  private final Set<String> withOldFiles = ConcurrentHashMap.newKeySet();
   private final Map<String, Ranges.Range> newest = new ConcurrentHashMap<>();
 
   /** The newest at the last check. The stock of the next one is taken after they were synced. */
@@ -29,6 +30,11 @@ public final class Writers {
   /** Those that may have sent some member records which the others never saw. */
   public Set<String> unfinished() {
     return unfinished;
+  }
+
+  /** Those that may have files from before members kept copies, which no member has yet. */
+  public Set<String> withOldFiles() {
+    return withOldFiles;
   }
 
   /** The last record that each has had synced here. */

@@ -206,6 +206,7 @@ final class SimulatedRegion {
       clock.start();
       if (written != null) {
         copies.writers().heard().addAll(written.heard());
+        copies.writers().withOldFiles().addAll(written.withOldFiles());
         copies.writers().unfinished().addAll(written.unfinished());
       }
       copies.writers().recall(written == null ? Ranges.NONE : written.newest(), held);

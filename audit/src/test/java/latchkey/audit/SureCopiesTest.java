@@ -269,6 +269,48 @@ class SureCopiesTest {
     assertWhole(region.server);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soItDoesIfEveryMemberRestartsWhileTheyAreCopied(long seed) {
+    region = new SimulatedRegion(seed, Map.of());
+    Host searcher = region.addServer();
+    region.level = Level.FIRST;
+    region.load(8000);
+    region.readLimit = 1;
+    region.members.forEach(member -> member.syncMs = 150);
+    region.level = Level.NEWEST;
+    region.scheduler.runFor(4000);
+    region.server.machine.process().kill();
+    region.members.forEach(member -> member.machine.process().kill());
+    region.members.forEach(member -> member.syncMs = 2);
+    region.readLimit = 100;
+    region.members.forEach(Host::start);
+
+    assertNamedUntilTheOldFilesCome(searcher);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void andIfAServerThatPolledAtTheFirstLevelIsDownWhenCopiesBegin(long seed) {
+    region = new SimulatedRegion(seed, Map.of());
+    Host searcher = region.addServer();
+    region.level = Level.FIRST;
+    region.load(2000);
+    region.members.getFirst().copies.writers().withOldFiles().add(region.server.id);
+    region.server.machine.process().kill();
+    region.level = Level.NEWEST;
+
+    assertNamedUntilTheOldFilesCome(searcher);
+  }
+
+  private void assertNamedUntilTheOldFilesCome(Host searcher) {
+    region.scheduler.runFor(30_000);
+    assertThat(region.searchAll(searcher).unanswered()).contains("west");
+    region.server.start();
+    region.scheduler.runFor(60_000);
+    assertWhole(searcher);
+  }
+
   private void assertWholeOrNamedAfterTheLossOfAnEnd(boolean keepsNotes) {
     Host searcher = region.addServer();
     region.load(6200);

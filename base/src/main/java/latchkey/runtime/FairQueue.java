@@ -1,8 +1,10 @@
 package latchkey.runtime;
 
+import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 
-import java.util.Comparator;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -12,37 +14,45 @@ import java.util.TreeSet;
 
 /**
  * Serves first the senders that have had least lately, and turns away first those that have had
- * most. For one thread at a time.
+ * most. Each sender's items keep their order. For one thread at a time.
  */
 final class FairQueue<T> {
   private static final long HALF_LIFE_MS = 2000;
 
-  private static final class Sender {
-    int waiting;
+  private static final class Sender<T> {
+    final Deque<Place<T>> waiting = new ArrayDeque<>(0);
     int served;
   }
 
-  /** {@code weight} is what its sender had had, or was waiting for, when it came. */
-  private record Place<T>(T item, Sender sender, int weight, long number, long cameAtMs) {}
+  private record Place<T>(T item, Sender<T> sender, long number, long cameAtMs) {}
 
-  private final Map<String, Sender> senders = new HashMap<>();
+  private final Map<String, Sender<T>> senders = new HashMap<>();
   private final SequencedSet<Place<T>> byAge = new LinkedHashSet<>();
-  private final NavigableSet<Place<T>> byWeight =
+
+  // These two hold the senders that have something waiting.
+  private final NavigableSet<Sender<T>> byServed =
       new TreeSet<>(
-          Comparator.<Place<T>>comparingInt(Place::weight).thenComparingLong(Place::number));
+          comparingInt((Sender<T> it) -> it.served)
+              .thenComparingLong(it -> it.waiting.getFirst().number()));
+  private final NavigableSet<Sender<T>> byAsked =
+      new TreeSet<>(
+          comparingInt((Sender<T> it) -> it.served + it.waiting.size())
+              .thenComparingLong(it -> it.waiting.getLast().number()));
+
   private long lastNumber;
   private long halvedAtMs = Long.MIN_VALUE / 2;
 
   void add(String name, T item, long nowMs) {
-    Sender sender = sender(name, nowMs);
-    var place = new Place<>(item, sender, sender.served + sender.waiting++, ++lastNumber, nowMs);
+    Sender<T> sender = sender(name, nowMs);
+    var place = new Place<>(item, sender, ++lastNumber, nowMs);
     byAge.add(place);
-    byWeight.add(place);
+    change(sender, () -> sender.waiting.addLast(place));
   }
 
   /** Counts something that the sender got without waiting. */
   void served(String name, long nowMs) {
-    sender(name, nowMs).served++;
+    Sender<T> sender = sender(name, nowMs);
+    change(sender, () -> sender.served++);
   }
 
   int size() {
@@ -58,33 +68,50 @@ final class FairQueue<T> {
   }
 
   T serveLightest() {
-    Place<T> place = byWeight.getFirst();
-    place.sender().served++;
-    return remove(place);
+    Sender<T> sender = byServed.getFirst();
+    change(sender, () -> sender.served++);
+    return removeFirstOf(sender);
   }
 
   T dropHeaviest() {
-    return remove(byWeight.getLast());
+    Sender<T> sender = byAsked.getLast();
+    return remove(sender.waiting.getLast(), sender.waiting::removeLast);
   }
 
   T dropOldest() {
-    return remove(byAge.getFirst());
+    return removeFirstOf(byAge.getFirst().sender());
   }
 
-  private T remove(Place<T> place) {
+  private T removeFirstOf(Sender<T> sender) {
+    return remove(sender.waiting.getFirst(), sender.waiting::removeFirst);
+  }
+
+  private T remove(Place<T> place, Runnable fromItsSender) {
     byAge.remove(place);
-    byWeight.remove(place);
-    place.sender().waiting--;
+    change(place.sender(), fromItsSender);
     return place.item();
   }
 
-  private Sender sender(String name, long nowMs) {
+  /** A sender must be out of the sorted sets while it changes. */
+  private void change(Sender<T> sender, Runnable change) {
+    if (!sender.waiting.isEmpty()) {
+      byServed.remove(sender);
+      byAsked.remove(sender);
+    }
+    change.run();
+    if (!sender.waiting.isEmpty()) {
+      byServed.add(sender);
+      byAsked.add(sender);
+    }
+  }
+
+  private Sender<T> sender(String name, long nowMs) {
     int halvings = Math.clamp((nowMs - halvedAtMs) / HALF_LIFE_MS, 0, Integer.SIZE - 1);
     if (halvings > 0) {
       halvedAtMs = nowMs;
-      senders.values().forEach(each -> each.served >>= halvings);
-      senders.values().removeIf(each -> each.served + each.waiting == 0);
+      senders.values().forEach(each -> change(each, () -> each.served >>= halvings));
+      senders.values().removeIf(each -> each.served == 0 && each.waiting.isEmpty());
     }
-    return requireNonNull(senders.computeIfAbsent(name, _ -> new Sender()));
+    return requireNonNull(senders.computeIfAbsent(name, _ -> new Sender<>()));
   }
 }

@@ -16,8 +16,13 @@ public final class Tap {
   static {
     new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
-            .importPackages("latchkey.directory", "latchkey.feed", "latchkey.store")
+            .importPackages(
+                "latchkey.directory", "latchkey.feed", "latchkey.store", "latchkey.model")
             .stream()
+            .filter(
+                type ->
+                    !type.getName().startsWith("latchkey.model.")
+                        || type.getSimpleName().equals("PackedEstate"))
             .flatMap(type -> type.getFields().stream())
             .filter(field -> field.getRawType().isEquivalentTo(Codec.class))
             .map(field -> field.reflect())

@@ -25,7 +25,7 @@ public final class ChangeRules {
   private ChangeRules() {}
 
   static void checkLive(SignIn by, View view, long nowMs) {
-    Refusal refusal = view.marks().againstUse(by, nowMs);
+    Refusal refusal = view.whyDead(by, nowMs);
     if (refusal != null) {
       throw new Refused(refusal);
     }
@@ -39,7 +39,7 @@ public final class ChangeRules {
     boolean onlyLoggedOut = view.marks().hasLoggedOut(by) && view.marks().revocationOf(by) == null;
     return onlyLoggedOut && marks.equals(List.of(Mark.revoke(by.subject())))
         ? null
-        : view.marks().againstUse(by, nowMs);
+        : view.whyDead(by, nowMs);
   }
 
   /** Anyone may end their own credentials. */

@@ -55,6 +55,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   private final Publisher publisher;
   private final Notices notices = Notices.of(state.mirror());
   private final NamesUpgrade upgrade;
+  private final MarkPace markPace;
   private final Gate progress;
   private final AdminRescue rescue;
   private final DirectoryCommand.Found founding;
@@ -90,6 +91,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
     service = new GroupService<>(around, members, replica, DirectoryRequest.CODEC, this);
     publisher = Publisher.of(state.mirror(), loop);
     upgrade = new NamesUpgrade(replica, state.mirror(), publisher);
+    markPace = new MarkPace(loop);
     progress = new Gate(loop);
     rescue = new AdminRescue(around, replica, state.mirror(), drop, audit);
   }
@@ -241,7 +243,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   }
 
   private CompletableFuture<Decision> submit(DirectoryCommand change) {
-    return upgrade.inTurn(() -> replica.submit(change));
+    return markPace.turnOf(change).thenCompose(_ -> upgrade.inTurn(() -> replica.submit(change)));
   }
 
   private boolean isWitness(Identity caller) {

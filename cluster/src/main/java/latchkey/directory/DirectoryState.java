@@ -467,7 +467,13 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     CodeSteps.Verdict verdict =
         spend(name, spend.enrolmentVersion(), spend.secret(), spend.matches());
     if (verdict == CodeSteps.Verdict.SPENT) {
-      return new SignIn(name, terms.serial(), 0, view().index(), nowMs + terms.signInLifetimeMs());
+      return new SignIn(
+          name,
+          terms.serial(),
+          0,
+          view().index(),
+          nowMs + terms.signInLifetimeMs(),
+          view().saltAt(view().index()));
     }
     if (verdict == CodeSteps.Verdict.WRONG && codes.countWrong(name) >= terms.wrongCodeLimit()) {
       codes.lock(name, newCodeLockNumber(), nowMs + terms.codeLockMs());
@@ -503,6 +509,10 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       return new Saved(view().index());
     }
     enrol.invitation().checkOpen(view().estate(), view().marks(), nowMs);
+    if (view().isOfAnotherHistory(enrol.invitation().by())) {
+      throw new Refused(
+          Refusal.BAD_INVITATION, "The invitation ended with a restore. Ask an admin for another.");
+    }
     overtaking.checkEnrolment(enrol);
     if (spend(name, enrol.enrolment().version(), enrol.secret(), enrol.matches())
         != CodeSteps.Verdict.SPENT) {

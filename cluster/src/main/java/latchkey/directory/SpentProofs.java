@@ -50,7 +50,13 @@ final class SpentProofs {
     if (refusal != null) {
       throw new Refused(refusal);
     }
-    return new SignIn(name, spend.serial(), 0, view.index(), nowMs + spend.lifetimeMs());
+    return new SignIn(
+        name,
+        spend.serial(),
+        0,
+        view.index(),
+        nowMs + spend.lifetimeMs(),
+        view.saltAt(view.index()));
   }
 
   FrozenPart freeze() {

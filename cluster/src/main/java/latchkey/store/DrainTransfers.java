@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class DrainTransfers {
   private static final Codec<Parcel> PARCELS = Codec.of(Parcel.class);
   private static final Codec<Receipt> RECEIPTS = Codec.of(Receipt.class);
+  private static final Growth.Step NO_STEP = new Growth.Step(0, -1);
 
   /** This many of the parcels that left at this time, in this step of this drain, are here. */
   private record Receipt(long drain, int step, long leftAtMs, int parcels, boolean whole) {
@@ -68,13 +69,37 @@ final class DrainTransfers {
         : layout().keeperOf(region, device) == shard.region() && !awaits(region, device);
   }
 
+  /** A login whose name shows no region may be a stand-in's, wherever its device is at home. */
+  boolean mayGive(Line line, LineSummary summary) {
+    return !isElsewhere(line)
+        || (line.mayBeKeptAnywhere()
+            && summary.refusal().isEmpty()
+            && keeps(shard.region(), line.device()));
+  }
+
   /** Whether a drain has taken the line away, or has yet to bring it. */
-  boolean isElsewhere(Line line) {
+  private boolean isElsewhere(Line line) {
     if (mirror.view().drains().all().isEmpty()) {
       return false;
     }
     int region = regionOf(line);
     return mirror.view().drains().of(region) != null && !keeps(region, line.device());
+  }
+
+  /** Where a drain would have taken this request's token, if it was once here; or null. */
+  Tokens.@Nullable Forwarded likelyWayOf(StoreCommand.Redeem redeem) {
+    if (!isElsewhere(redeem.line())) {
+      return null;
+    }
+    Layout.Shard home = layout().homeIn(regionOf(redeem.line()), redeem.device());
+    return home.region() == shard.region()
+        ? null
+        : new Tokens.Forwarded(redeem.hash(), home.number(), NO_STEP, 0, Optional.of(home));
+  }
+
+  /** This shard, which last restarted in doubt then, may lack what it knew before this time. */
+  long forgotAtMs(long restartedAtMs) {
+    return Math.max(restartedAtMs, named().terms().loss().lastEndOfTokensMs());
   }
 
   /** Whether a line that was listed in this region may be in another by now. */
@@ -98,7 +123,7 @@ final class DrainTransfers {
     return switch (command) {
       case StoreCommand.Mint mint ->
           isDue() && awaits(regionOf(mint.device(), mint.standIn()), mint.device());
-      case StoreCommand.Redeem redeem -> awaits(redeem.line());
+      case StoreCommand.Redeem redeem -> isDue() && awaits(regionOf(redeem), redeem.device());
       default -> false;
     };
   }
@@ -169,12 +194,8 @@ final class DrainTransfers {
     }
   }
 
-  /**
-   * Takes a step's parcels in order. A sender that has lost state packs them again.
-   *
-   * @param forgotAtMs this shard may have forgotten that it had a parcel which left before then
-   */
-  void receive(long drain, Parcel parcel, long forgotAtMs, long nowMs) {
+  /** Takes a step's parcels in order. A sender that has lost state packs them again. */
+  void receive(long drain, Parcel parcel, long restartedAtMs, long nowMs) {
     Drain due = due();
     if (due == null
         || due.id() != drain
@@ -188,8 +209,7 @@ final class DrainTransfers {
     } else if (parcel.number() < next) {
       return;
     }
-    boolean inDoubt =
-        parcel.leftAtMs() < Math.max(forgotAtMs, named().terms().loss().lastEndOfTokensMs());
+    boolean inDoubt = parcel.leftAtMs() < forgotAtMs(restartedAtMs);
     tokens.takeBack(parcel.tokens());
     tokens.adopt(inDoubt ? List.of() : parcel.tokens(), parcel.newestMint());
     tokens.adoptReceipts(parcel.receipts(), nowMs - parcel.leftAtMs());
@@ -242,12 +262,29 @@ final class DrainTransfers {
           Parcel.pack(
               label,
               tokens.sendAbroad(tokensOf(drain, leaving), drain.receiverOf(step), label),
-              drain.isAway() ? tokens.receiptsFor(drain.turnOf(step), drain.turns()) : List.of(),
+              receiptsOf(drain, step),
               tokens.newestMint(),
               named().remove(leaving, line -> goesWith(drain, regionOf(line))),
               named().terms(),
               nowMs);
     }
+  }
+
+  /**
+   * A device's receipts go wherever it goes, since that shard may have lost the way to them. Those
+   * that a growth left behind here go to the same shard.
+   */
+  private List<Tokens.Receipt> receiptsOf(Drain drain, int step) {
+    return tokens
+        .receiptsFor(hash -> drain.isInSliceOf(step, hash))
+        .filter(
+            it -> {
+              String device = it.token().device();
+              int region = regionOf(device, it.standIn());
+              return layout().shardIn(drain.to(), device).equals(drain.receiverOf(step))
+                  && (region < 0 || goesWith(drain, region));
+            })
+        .toList();
   }
 
   private Predicate<Tokens.Unspent> tokensOf(Drain drain, Predicate<String> devices) {
@@ -275,6 +312,14 @@ final class DrainTransfers {
 
   private int regionOf(Line line) {
     return line.standIn() < 0 ? regionOf(line.device()) : line.standIn();
+  }
+
+  /** A plain name does not show that its token is a stand-in's. */
+  private int regionOf(StoreCommand.Redeem redeem) {
+    return tokens
+        .standInOf(redeem.hash())
+        .map(StandIn::region)
+        .orElseGet(() -> regionOf(redeem.line()));
   }
 
   private int regionOf(Tokens.Unspent token) {

@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import latchkey.model.Digest;
 import latchkey.wire.Codec;
 import latchkey.wire.FrozenPart;
@@ -27,6 +29,7 @@ final class PackedQueue<T, O> {
   private static final class Page<O> {
     final long[] keys = new long[2 * PAGE_SIZE];
     final long[] endsAtMs = new long[PAGE_SIZE];
+    final int[] labels = new int[PAGE_SIZE];
     final int[] offsets = new int[PAGE_SIZE + 1];
     final List<O> owners = new ArrayList<>(PAGE_SIZE);
     byte[] bytes;
@@ -60,14 +63,12 @@ final class PackedQueue<T, O> {
     return place < 0 ? null : valueAt(place);
   }
 
-  int size() {
-    return size;
-  }
-
-  /** This many values, after the {@code skipped} oldest ones. */
-  List<T> values(int skipped, int count) {
-    int start = (int) (first % PAGE_SIZE) + skipped;
-    return IntStream.range(start, start + count).mapToObj(this::valueAt).toList();
+  /** The values that were added with such a label, oldest first. No other is decoded. */
+  Stream<T> values(IntPredicate label) {
+    int start = (int) (first % PAGE_SIZE);
+    return IntStream.range(start, start + size)
+        .filter(place -> label.test(pages.get(place / PAGE_SIZE).labels[place % PAGE_SIZE]))
+        .mapToObj(this::valueAt);
   }
 
   private T valueAt(int place) {
@@ -77,7 +78,7 @@ final class PackedQueue<T, O> {
   }
 
   /** The key must be new. */
-  void add(Digest key, T value, O owner, long endsAtMs) {
+  void add(Digest key, T value, int label, O owner, long endsAtMs) {
     byte[] encoded = codec.encode(value);
     int at = (int) ((first + size) % PAGE_SIZE);
     if (at == 0) {
@@ -93,6 +94,7 @@ final class PackedQueue<T, O> {
     page.keys[2 * at] = key.high();
     page.keys[2 * at + 1] = key.low();
     page.endsAtMs[at] = endsAtMs;
+    page.labels[at] = label;
     page.owners.add(owner);
     if (2 * size >= slots.length) {
       long[] old = slots;

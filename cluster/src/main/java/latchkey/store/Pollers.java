@@ -7,10 +7,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import latchkey.consensus.GroupClient;
 import latchkey.consensus.Surroundings;
+import latchkey.feed.View;
 import latchkey.link.Lane;
 import latchkey.model.Layout;
 import latchkey.model.Refusal;
 import latchkey.runtime.Loop;
+import latchkey.wire.Feature;
 
 /**
  * The servers that have polled this member, in this run or an earlier one. An upgrade asks every
@@ -51,7 +53,11 @@ public final class Pollers {
                     .thenApply(Known::servers));
   }
 
-  void heard(String server) {
+  void heard(String server, View view) {
+    // A new cluster gets its level with its second change.
+    if (view.index() > 1 && !Feature.AUDIT_COPIES.isOnAt(view.level())) {
+      memory.noteUncopied(server);
+    }
     long nowMs = loop.monotonicMs();
     boolean isNew = polledAtMs.put(server, loop.wallMs()) == null;
     dueAtMs = Math.min(dueAtMs, nowMs + (isNew ? GATHER_MS : REFRESH_MS));

@@ -17,6 +17,7 @@ import latchkey.wire.Since;
  * @param attributes those that came with the request that opened the login
  * @param deposited whether the shard holds the login's audit record
  * @param origin for a login over RADIUS, what follows the token's id in its Class
+ * @param mayBeForgotten the shard has no such token, but has lately lost state
  */
 public record Redemption(
     Optional<Refusal> refusal,
@@ -27,18 +28,41 @@ public record Redemption(
     @Since(2) long freeNumber,
     @Since(2) Bytes attributes,
     @Since(3) boolean deposited,
-    @Since(5) String origin)
+    @Since(5) String origin,
+    @Since(5) boolean mayBeForgotten)
     implements Decision {
   static final Bytes NO_ATTRIBUTES = new Bytes(new byte[0]);
 
   public static Redemption refused(Refusal refusal, String tokenId) {
+    return refused(refusal, tokenId, false);
+  }
+
+  private static Redemption refused(Refusal refusal, String tokenId, boolean mayBeForgotten) {
     return new Redemption(
-        Optional.of(refusal), tokenId, 0, false, Optional.empty(), 0, NO_ATTRIBUTES, false, "");
+        Optional.of(refusal),
+        tokenId,
+        0,
+        false,
+        Optional.empty(),
+        0,
+        NO_ATTRIBUTES,
+        false,
+        "",
+        mayBeForgotten);
+  }
+
+  static Redemption unknownOrForgotten() {
+    return refused(Refusal.UNKNOWN_TOKEN, "", true);
   }
 
   /** No answer for a device: the token went to a region that a drain has since emptied. */
   static Redemption movedOn() {
     return refused(Refusal.NO_STORE, "");
+  }
+
+  /** Whether the shard has the token or its receipt. */
+  public boolean isFound() {
+    return !tokenId.isEmpty();
   }
 
   public boolean hasMovedOn() {
@@ -47,6 +71,6 @@ public record Redemption(
 
   Redemption withDeposit() {
     return new Redemption(
-        refusal, tokenId, privilege, resend, line, freeNumber, attributes, true, origin);
+        refusal, tokenId, privilege, resend, line, freeNumber, attributes, true, origin, false);
   }
 }

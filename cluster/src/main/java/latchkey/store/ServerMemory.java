@@ -9,4 +9,7 @@ public interface ServerMemory {
 
   /** Replaces them, and does not wait for a disk. */
   void note(Map<String, Long> polledAtMs);
+
+  /** This server runs while no member keeps copies of its audit records. It must not block. */
+  void noteUncopied(String server);
 }

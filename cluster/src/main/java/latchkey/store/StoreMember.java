@@ -407,12 +407,42 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
             caughtUp ->
                 caughtUp && ceiling.backs(redeem.standing())
                     ? fence.before(redeem.line()).thenCompose(_ -> submitOnceInherited(redeem))
-                    : replica.submit(redeem.unsure()))
+                    : submitUnsure(redeem, caughtUp))
         .thenCompose(
             answer ->
                 answer instanceof Tokens.Forwarded to
                     ? forward(markIndex, redeem, to, crossings)
-                    : completedFuture(answer));
+                    : isNotFound(answer) && mayHaveForgottenTokens()
+                        ? askWhereItMayBe(markIndex, redeem, crossings)
+                        : completedFuture(answer));
+  }
+
+  /** A shard that is behind its sender may not know of a drain that has moved the token. */
+  private CompletableFuture<Decision> submitUnsure(StoreCommand.Redeem redeem, boolean caughtUp) {
+    return replica
+        .submit(redeem.unsure())
+        .thenCompose(
+            answer ->
+                !caughtUp && isNotFound(answer) ? failedFuture(behind()) : completedFuture(answer));
+  }
+
+  private static boolean isNotFound(Decision answer) {
+    return answer instanceof Redemption it && !it.isFound() && !it.hasMovedOn();
+  }
+
+  private boolean mayHaveForgottenTokens() {
+    long keptForMs = around.settings().tokenLifetime().toMillis() + Tokens.FORWARDING_MS;
+    return !state.mirror.view().drains().all().isEmpty()
+        && state.drains.forgotAtMs(state.outages.restartedAtMs()) > replica.nowMs() - keptForMs;
+  }
+
+  /** A refusal is final, and this shard may have lost its note of where a drain took the token. */
+  private CompletableFuture<Decision> askWhereItMayBe(
+      long markIndex, StoreCommand.Redeem redeem, int crossings) {
+    Tokens.Forwarded way = state.drains.likelyWayOf(redeem);
+    return way == null
+        ? completedFuture(Redemption.unknownOrForgotten())
+        : forward(markIndex, redeem, way, crossings);
   }
 
   /**
@@ -459,7 +489,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
                         .filter(wanted)
                         .filter(_ -> !state.isMisnamed(line, markIndex))
                         .filter(_ -> !state.transfers.isElsewhere(line.device()))
-                        .filter(_ -> !state.drains.isElsewhere(line)))
+                        .filter(summary -> state.drains.mayGive(line, summary)))
             .toList());
   }
 

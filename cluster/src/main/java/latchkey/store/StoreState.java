@@ -234,6 +234,9 @@ final class StoreState implements StateMachine<StoreCommand> {
     }
     Refusal locked = home.enforcedLocks().against(redeem.line());
     Redemption it = tokens.redeem(locked == null ? redeem : redeem.forbidden(locked), nowMs);
+    if (!it.isFound() && drains.awaits(redeem)) {
+      throw Home.outdated();
+    }
     boolean opened = it.refusal().isEmpty() && !it.resend();
     long id = StoreCommand.Redeem.depositId(redeem.hash());
     return opened && deposits.take(id, redeem.record(), it.tokenId(), nowMs)

@@ -8,8 +8,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Decision;
@@ -78,7 +80,12 @@ final class Tokens {
       @Since(2) List<Digest> misused,
       @Since(2) long freeNumber,
       @Since(2) Bytes attributes,
-      @Since(5) String origin) {
+      @Since(5) String origin,
+      @Since(5) Optional<StandIn> standIn) {
+    Subject token() {
+      return Subject.parse(Subject.Kind.TOKEN, tokenId);
+    }
+
     Redemption answer(StoreCommand.Redeem asked) {
       Optional<Digest> copy = asked.sender().map(Sender::request);
       boolean bothHaveSenders = sent.isPresent() && copy.isPresent();
@@ -102,12 +109,13 @@ final class Tokens {
           misused,
           freeNumber,
           attributes,
-          origin);
+          origin,
+          standIn);
     }
 
     Redemption redemption(boolean resend, Optional<LineSummary> line) {
       return new Redemption(
-          refusal, tokenId, privilege, resend, line, freeNumber, attributes, false, origin);
+          refusal, tokenId, privilege, resend, line, freeNumber, attributes, false, origin, false);
     }
   }
 
@@ -132,6 +140,9 @@ final class Tokens {
   /** Far more than the clocks of two groups may differ by. */
   static final long CLOCK_SLACK_MS = 60_000;
 
+  /** How long after a token's expiry its requests are passed on. */
+  static final long FORWARDING_MS = RECEIPT_LIFETIME_MS + CLOCK_SLACK_MS;
+
   private static final Codec<Forwarded> FORWARDED = Codec.of(Forwarded.class);
 
   static final int MAX_UNSPENT = 1_000_000;
@@ -151,9 +162,6 @@ final class Tokens {
   private PackedQueue<Receipt, Holdings.Held> receipts = new PackedQueue<>(RECEIPTS);
   private final SequencedMap<Digest, Forwarded> forwarded = new LinkedHashMap<>();
   private long lastNumber;
-
-  /** The drain that is under way has taken copies of this many of the oldest receipts. */
-  private int receiptsCopied;
 
   Tokens(Home home, Supplier<Lines> lines) {
     this.home = home;
@@ -235,10 +243,13 @@ final class Tokens {
 
   void expire(long nowMs, int budget) {
     Oldest.drop(unspent, token -> token.expiresAtMs() <= nowMs, budget, token -> count(token, -1));
-    int before = receipts.size();
     receipts.expire(nowMs, budget, held -> receiptsHeld.add(held, -1));
-    receiptsCopied = Math.max(0, receiptsCopied - (before - receipts.size()));
     Oldest.drop(forwarded, token -> token.untilMs() <= nowMs, budget, _ -> {});
+  }
+
+  /** Empty unless the token is unspent, and a stand-in's. */
+  Optional<StandIn> standInOf(Digest hash) {
+    return Optional.ofNullable(unspent.get(hash)).flatMap(Unspent::standIn);
   }
 
   Optional<Minted> unspent(Digest hash) {
@@ -266,15 +277,9 @@ final class Tokens {
     return forward(dropIf(which), shard.number(), step, Optional.of(shard));
   }
 
-  /**
-   * Copies of receipts for one of a drain's steps from this shard: an even share of those that have
-   * yet to go, so that no step is long and the last leaves none behind.
-   */
-  List<Receipt> receiptsFor(int turn, int turns) {
-    int skipped = turn == 0 ? 0 : receiptsCopied;
-    int count = Math.ceilDiv(receipts.size() - skipped, turns - turn);
-    receiptsCopied = turn == turns - 1 ? 0 : skipped + count;
-    return receipts.values(skipped, count);
+  /** The receipts for devices whose names have such a hash code. */
+  Stream<Receipt> receiptsFor(IntPredicate deviceHash) {
+    return receipts.values(deviceHash);
   }
 
   /** Takes receipts that left their shard this long ago, by the two shards' clocks. */
@@ -295,7 +300,7 @@ final class Tokens {
   private List<Unspent> forward(
       List<Unspent> sent, int shard, Growth.Step step, Optional<Layout.Shard> abroad) {
     for (Unspent token : sent) {
-      long untilMs = token.expiresAtMs() + RECEIPT_LIFETIME_MS + CLOCK_SLACK_MS;
+      long untilMs = token.expiresAtMs() + FORWARDING_MS;
       forwarded.put(token.hash(), new Forwarded(token.hash(), shard, step, untilMs, abroad));
     }
     return sent;
@@ -344,13 +349,15 @@ final class Tokens {
     count(token, unspent.put(token.hash(), token) == null ? 1 : 0);
   }
 
-  private void keep(Receipt receipt, String principal) {
+  private void keep(Receipt receipt, String principal, String device) {
     long endsAtMs = receipt.decidedAtMs() + RECEIPT_LIFETIME_MS;
-    receipts.add(receipt.hash(), receipt, receiptsHeld.addOne(principal), endsAtMs);
+    receipts.add(
+        receipt.hash(), receipt, device.hashCode(), receiptsHeld.addOne(principal), endsAtMs);
   }
 
   private void keepRestored(Receipt receipt) {
-    keep(receipt, Subject.parse(Subject.Kind.TOKEN, receipt.tokenId()).principal());
+    Subject token = receipt.token();
+    keep(receipt, token.principal(), token.device());
   }
 
   private void count(Unspent token, int change) {
@@ -427,10 +434,12 @@ final class Tokens {
             refusal == null ? attributesOf(redeem) : Redemption.NO_ATTRIBUTES,
             refusal == null && line.isOverRadius() && Feature.LOGIN_NAMES.isOnAt(mirror.level())
                 ? RadiusSession.originOf(token.minted())
-                : "");
+                : "",
+            token.standIn());
     unspent.remove(token.hash());
     count(token, -1);
-    keep(receipt, token.minted().signIn().principal());
+    Minted minted = token.minted();
+    keep(receipt, minted.signIn().principal(), minted.device());
     return receipt;
   }
 
@@ -488,8 +497,7 @@ final class Tokens {
         FrozenPart.ofLongs(lastNumber),
         FrozenPart.of(UNSPENT, unspent.values()),
         receipts.freeze(),
-        FrozenPart.of(FORWARDED, forwarded.values()).onlyWith(Feature.GROWTH),
-        FrozenPart.ofLongs(receiptsCopied).onlyWith(Feature.DRAINS));
+        FrozenPart.of(FORWARDED, forwarded.values()).onlyWith(Feature.GROWTH));
   }
 
   void restore(DataInputStream in) throws IOException {
@@ -503,6 +511,5 @@ final class Tokens {
     if (Feature.GROWTH.isOnAt(mirror.level())) {
       FORWARDED.readEach(in, token -> forwarded.put(token.hash(), token));
     }
-    receiptsCopied = Feature.DRAINS.isOnAt(mirror.level()) ? (int) in.readLong() : 0;
   }
 }

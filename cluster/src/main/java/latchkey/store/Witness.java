@@ -107,7 +107,7 @@ final class Witness {
     if (caller.kind() == Identity.Kind.SERVER) {
       servers.put(
           caller.id(), new Polled(poll.standing(), poll.markIndex(), arrivedAtMs, caller.level()));
-      pollers.heard(caller.id());
+      pollers.heard(caller.id(), state.mirror.view());
     }
     strain.heard(caller, poll.strain(), poll.standing().serves(), arrivedAtMs);
     boolean behind = poll.markIndex() < state.mirror.index() || lacksNotices(caller, poll);

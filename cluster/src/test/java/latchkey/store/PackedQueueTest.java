@@ -33,13 +33,15 @@ final class PackedQueueTest {
         assertThat(queue.get(key)).isEqualTo(map.get(key));
         if (!queue.contains(key) && round % 5 != 4) {
           var value = new Value(nowMs + 2000, "x".repeat(random.nextInt(50)), nowMs);
-          queue.add(key, value, key, value.endsAtMs());
+          queue.add(key, value, value.text().length(), key, value.endsAtMs());
           map.put(key, value);
         }
         queue.expire(nowMs, 3, it -> assertThat(it).isEqualTo(map.pollFirstEntry().getKey()));
         assertThat(map.isEmpty() || map.firstEntry().getValue().endsAtMs() > nowMs).isTrue();
       }
       assertThat(map.isEmpty()).isEqualTo(round % 5 == 4);
+      assertThat(queue.values(length -> length == 7))
+          .isEqualTo(map.values().stream().filter(it -> it.text().length() == 7).toList());
       for (int level = Level.FIRST; level <= Level.NEWEST; level++) {
         assertThat(bytesOf(frozen, level)).isEqualTo(bytesOf(expected, level));
       }

@@ -55,7 +55,7 @@ final class TwoShards {
     @Override
     public CompletableFuture<Decision> commit(StoreCommand.Inherit inherit) {
       byte[] entry = StoreCommand.CODEC.encode(inherit, state.level());
-      return completedFuture(state.apply(StoreCommand.CODEC.decode(entry)));
+      return completedFuture(state.apply(StoreCommand.CODEC.decode(entry, state.level())));
     }
 
     private Settlements settlements() {

@@ -120,9 +120,10 @@ public final class JavaCommand {
     return labJar().resolveSibling("../" + JAR).normalize();
   }
 
+  /** A class from a cache has the code source that it was recorded with, which may have moved. */
   private static Path labJar() {
-    var source = JavaCommand.class.getProtectionDomain().getCodeSource().getLocation();
-    return Path.of(URI.create(source.toString()));
+    String own = requireNonNull(JavaCommand.class.getResource("JavaCommand.class")).toString();
+    return Path.of(URI.create(own.replaceAll("^jar:|!?/latchkey/lab/JavaCommand.class$", "")));
   }
 
   private static List<String> flags(String role) throws IOException {

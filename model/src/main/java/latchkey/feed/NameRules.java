@@ -280,7 +280,10 @@ public final class NameRules {
         retirements.era().retiredAt());
   }
 
-  private long retaggedAt(String principal, String device) {
+  /**
+   * The same for the tagged standing name. Every revocation counts, but a new upstream does not.
+   */
+  public long retaggedAt(String principal, String device) {
     return newest(
         retirements.ofPrincipal(principal).retaggedAt(),
         retirements.ofDevice(device).retaggedAt(),

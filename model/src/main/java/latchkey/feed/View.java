@@ -1,5 +1,7 @@
 package latchkey.feed;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -90,13 +92,42 @@ public record View(
    * Nothing is decided about such a sign-in until this view has entered that era.
    */
   public @Nullable Refusal againstUse(SignIn signIn, long nowMs) {
-    Refusal refusal = marks.againstUse(signIn, nowMs);
+    if (signIn.salt() != 0
+        && signIn.epoch() > index
+        && saltAt(index) == 0
+        && isOfAnotherHistory(signIn)) {
+      // The upgrade that brings its salt may be on its way here.
+      return requireNonNullElse(marks.againstUse(signIn, nowMs), Refusal.NO_LEASE);
+    }
+    Refusal refusal = whyDead(signIn, nowMs);
     boolean inDoubt =
         Eras.of(signIn.epoch()) > Eras.of(index)
             && signIn.keySerial() == 0
             && (marks.standings().get(Subject.principal(signIn.principal()).id()) != null
                 || hasAnotherPassword(signIn));
     return refusal == null && inDoubt ? Refusal.NO_LEASE : refusal;
+  }
+
+  /** The same, for a view that lags behind no other. */
+  public @Nullable Refusal whyDead(SignIn signIn, long nowMs) {
+    Refusal refusal = marks.againstUse(signIn, nowMs);
+    return refusal == null && isOfAnotherHistory(signIn) ? Refusal.REVOKED : refusal;
+  }
+
+  /**
+   * Whether another restore or override, which was given this era too, issued the sign-in. Its
+   * epoch may then lie above the horizon, though its marks are lost.
+   */
+  public boolean isOfAnotherHistory(SignIn signIn) {
+    long epoch = signIn.epoch();
+    return signIn.salt() != saltAt(epoch) && Eras.of(epoch) == Eras.of(index);
+  }
+
+  /** That of a sign-in which is issued at this index of the present era. */
+  public long saltAt(long epoch) {
+    return epoch < retirements.salt().drawnAt() || names().needSalt()
+        ? 0
+        : retirements.salt().value();
   }
 
   /** Why a device may not look this line's user up, or null. */

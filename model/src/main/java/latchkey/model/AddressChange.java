@@ -47,6 +47,22 @@ final class AddressChange {
     for (Prefix address : addresses) {
       pass(address, before.deviceAt(address), after.deviceAt(address));
     }
+    if (!after.upstreams().isEmpty()) {
+      after.devices().notIn(before.devices()).filter(this::gainsAnUpstream).forEach(this::handOver);
+    }
+  }
+
+  private boolean gainsAnUpstream(Device now) {
+    Device was = before.devices().get(now.name());
+    return now.hasAnUpstream() && was != null && !was.hasAnUpstream();
+  }
+
+  /**
+   * A token's shell under a plain name would pass for one of the upstream's, and so outlast its
+   * logout and its expiry.
+   */
+  private void handOver(Device device) {
+    Retirements.change(devices, device.name(), it -> it.withoutPlainNames(index));
   }
 
   Table<String, Retirement> devices() {
@@ -86,6 +102,9 @@ final class AddressChange {
     Optional<Retirement> ofAnother =
         giver.map(Tenure.Holder::names).filter(it -> !it.name().equals(to.name()));
     ofAnother.ifPresent(it -> inherit(to, it));
+    if (to.hasAnUpstream() && giver.isPresent() && (from == null || !from.hasAnUpstream())) {
+      handOver(to);
+    }
     boolean taken = before.devices().get(to.name()) != null && !keepsItsLines(from, to);
     boolean crossed = giver.filter(it -> !it.region().equals(to.region())).isPresent();
     long leftAt = from != null && (crossed || ofAnother.isPresent()) ? index : known.leftAt();

@@ -2,8 +2,8 @@ package latchkey.model;
 
 import static latchkey.model.FingerprintBucket.numberOf;
 
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import latchkey.model.FingerprintBucket.Pairs;
@@ -19,16 +19,20 @@ import latchkey.model.FingerprintBucket.Pairs;
 public final class Fingerprints {
   private static final int BUCKETS = 1 << FingerprintBucket.NUMBER_BITS;
   private static final int MAX_RECENT_PAIRS = 16;
+  private static final int BUCKETS_PER_GROUP = 64;
 
-  static final Fingerprints EMPTY = empty();
+  static final Fingerprints EMPTY = of(_ -> FingerprintBucket.EMPTY, _ -> Pairs.NONE);
 
   /** Each is a {@link FingerprintBucket}. */
   private final byte[][] settled;
 
-  /** A bucket's newest pairs wait here, so that a mark seldom costs a copy of its whole bucket. */
-  private final long[][] recent;
+  /**
+   * A bucket's newest pairs wait here, so that a mark seldom costs a copy of its whole bucket. They
+   * are in groups, so that it does not cost a copy of the list of buckets either.
+   */
+  private final long[][][] recent;
 
-  private Fingerprints(byte[][] settled, long[][] recent) {
+  private Fingerprints(byte[][] settled, long[][][] recent) {
     this.settled = settled;
     this.recent = recent;
   }
@@ -39,15 +43,15 @@ public final class Fingerprints {
   /** The buckets that hold anything. They are the same for equal sets. Nobody may change them. */
   public List<Bucket> buckets() {
     return IntStream.range(0, BUCKETS)
-        .mapToObj(b -> new Bucket(sizeOf(b), () -> FingerprintBucket.with(settled[b], recent[b])))
+        .mapToObj(b -> new Bucket(sizeOf(b), () -> FingerprintBucket.with(settled[b], recentOf(b))))
         .filter(bucket -> bucket.size() > 0)
         .toList();
   }
 
   private int sizeOf(int b) {
     int size = FingerprintBucket.sizeOf(settled[b]);
-    for (int at = 0; at < recent[b].length; at += 2) {
-      size += FingerprintBucket.indexOf(settled[b], recent[b][at]) == 0 ? 1 : 0;
+    for (int at = 0; at < recentOf(b).length; at += 2) {
+      size += FingerprintBucket.indexOf(settled[b], recentOf(b)[at]) == 0 ? 1 : 0;
     }
     return size;
   }
@@ -68,42 +72,57 @@ public final class Fingerprints {
   /** The index of the newest mark under this id, or 0. */
   long indexOf(String id) {
     long hash = hashOf(id);
-    long newest = Pairs.indexOf(recent[numberOf(hash)], hash);
+    long newest = Pairs.indexOf(recentOf(numberOf(hash)), hash);
     return newest != 0 ? newest : FingerprintBucket.indexOf(settled[numberOf(hash)], hash);
   }
 
+  @SuppressWarnings("ReferenceEquality")
   Fingerprints with(List<String> ids, long index) {
     if (ids.isEmpty()) {
       return this;
     }
-    var next = new Fingerprints(settled.clone(), recent.clone());
+    byte[][] nextSettled = settled;
+    long[][][] nextRecent = recent.clone();
     for (String id : ids) {
       long hash = hashOf(id);
       int b = numberOf(hash);
-      next.recent[b] = Pairs.merged(next.recent[b], new long[] {hash, index});
-      if (next.recent[b].length > 2 * MAX_RECENT_PAIRS) {
-        next.settled[b] = FingerprintBucket.with(next.settled[b], next.recent[b]);
-        next.recent[b] = Pairs.NONE;
+      int group = b / BUCKETS_PER_GROUP;
+      if (nextRecent[group] == recent[group]) {
+        nextRecent[group] = recent[group].clone();
       }
+      long[] pairs =
+          Pairs.merged(nextRecent[group][b % BUCKETS_PER_GROUP], new long[] {hash, index});
+      if (pairs.length > 2 * MAX_RECENT_PAIRS) {
+        nextSettled = nextSettled == settled ? settled.clone() : nextSettled;
+        nextSettled[b] = FingerprintBucket.with(nextSettled[b], pairs);
+        pairs = Pairs.NONE;
+      }
+      nextRecent[group][b % BUCKETS_PER_GROUP] = pairs;
     }
-    return next;
+    return new Fingerprints(nextSettled, nextRecent);
   }
 
   Fingerprints after(long horizon) {
-    var next = new Fingerprints(new byte[BUCKETS][], new long[BUCKETS][]);
-    Arrays.setAll(next.settled, b -> FingerprintBucket.after(settled[b], horizon));
-    Arrays.setAll(next.recent, b -> Pairs.after(recent[b], horizon));
-    return next;
+    return of(
+        b -> FingerprintBucket.after(settled[b], horizon), b -> Pairs.after(recentOf(b), horizon));
+  }
+
+  private long[] recentOf(int b) {
+    return recent[b / BUCKETS_PER_GROUP][b % BUCKETS_PER_GROUP];
   }
 
   private static long hashOf(String id) {
     return Digest.of(id).high();
   }
 
-  private static Fingerprints empty() {
-    var none = new Fingerprints(new byte[BUCKETS][], new long[BUCKETS][]);
-    Arrays.fill(none.settled, FingerprintBucket.EMPTY);
-    Arrays.fill(none.recent, Pairs.NONE);
-    return none;
+  private static Fingerprints of(IntFunction<byte[]> settled, IntFunction<long[]> recent) {
+    var set =
+        new Fingerprints(
+            new byte[BUCKETS][], new long[BUCKETS / BUCKETS_PER_GROUP][BUCKETS_PER_GROUP][]);
+    for (int b = 0; b < BUCKETS; b++) {
+      set.settled[b] = settled.apply(b);
+      set.recent[b / BUCKETS_PER_GROUP][b % BUCKETS_PER_GROUP] = recent.apply(b);
+    }
+    return set;
   }
 }

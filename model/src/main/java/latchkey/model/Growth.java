@@ -124,7 +124,11 @@ public record Growth(
 
   /** Below the bound, and unrelated for each salt. Homes depend on it, so it can never change. */
   static int draw(String device, int salt, int bound) {
-    long mixed = ((long) device.hashCode() << Integer.SIZE) + salt;
+    return draw(device.hashCode(), salt, bound);
+  }
+
+  static int draw(int deviceHash, int salt, int bound) {
+    long mixed = ((long) deviceHash << Integer.SIZE) + salt;
     for (int round = 0; round < 3; round++) {
       mixed = (mixed ^ (mixed >>> 31)) * 0x9e3779b97f4a7c15L;
     }

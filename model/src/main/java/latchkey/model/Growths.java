@@ -90,6 +90,20 @@ public record Growths(List<Growth> all, Drains drains) {
     return home;
   }
 
+  /** Whether no growth or drain is moving devices. */
+  public boolean isAtRest() {
+    return drains.moving() == null && all.stream().allMatch(Growth::isFinished);
+  }
+
+  /** Whether the device is in the step under way, in a region that was founded so large. */
+  boolean isCarrying(String device, int region, int founded) {
+    Growth latest = latestIn(region);
+    return latest != null
+        && latest.begun() > latest.done()
+        && latest.begunStepOf(device, homeBefore(device, region, founded, latest.from()))
+            == latest.done();
+  }
+
   private boolean restsAt(int region, int shards) {
     Growth latest = latestIn(region);
     return latest == null || (latest.isFinished() && latest.to() == shards);

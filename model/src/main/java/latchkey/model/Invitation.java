@@ -1,7 +1,6 @@
 package latchkey.model;
 
 import java.util.Optional;
-import latchkey.wire.Codec;
 
 /**
  * An admin's leave for an engineer to set a password and a code secret. Nothing stores it: it works
@@ -12,16 +11,16 @@ import latchkey.wire.Codec;
  * @param by the admin's sign-in. Revoking a stolen one must leave the thief no way back in.
  */
 public record Invitation(SignIn invitee, long replaces, SignIn by) {
-  private static final Codec<Invitation> CODEC = Codec.of(Invitation.class);
+  private static final SignedForm<Invitation> FORM = new SignedForm<>(Invitation.class);
 
   /** Empty unless this cluster signed exactly this text. Says nothing of expiry or marks. */
   public static Optional<Invitation> verify(String text, Keyring keyring) {
-    return keyring.verify(Keyring.Purpose.INVITATION, text).map(CODEC::decode);
+    return keyring.verify(Keyring.Purpose.INVITATION, text).map(FORM::decode);
   }
 
   /** The secret that the engineer is given. */
   public String text(Keyring keyring) {
-    return keyring.sign(Keyring.Purpose.INVITATION, CODEC.encode(this));
+    return keyring.sign(Keyring.Purpose.INVITATION, FORM.encode(this, by.salt() != 0));
   }
 
   public String user() {

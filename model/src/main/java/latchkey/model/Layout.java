@@ -3,6 +3,7 @@ package latchkey.model;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The three regions, their shards, and the ids of their members.
@@ -114,6 +115,24 @@ public record Layout(List<Region> regions, Growths growths) {
   public int keeperOf(int region, String device) {
     Drain drain = drains().of(region);
     return drain == null ? region : drain.keeperOf(device, this);
+  }
+
+  /** The drain whose step under way has what this region keeps for the device, or null. */
+  public @Nullable Drain carrying(int region, String device) {
+    Drain drain = drains().of(region);
+    return drain != null
+            && drain.begun() > drain.done()
+            && drain.stepOf(device, this) == drain.done()
+        ? drain
+        : null;
+  }
+
+  /** Whether this line of the device is in the step under way of a drain or a growth. */
+  public boolean isOnItsWay(Device device, Line line) {
+    int region = line.standIn() < 0 ? indexOf(device.region()) : line.standIn();
+    int keeper = keeperOf(region, device.name());
+    return carrying(region, device.name()) != null
+        || growths.isCarrying(device.name(), keeper, regions.get(keeper).shards());
   }
 
   public Drains drains() {

@@ -5,9 +5,8 @@ package latchkey.model;
  * index of the directory, or 0 for never.
  *
  * @param name the principal's or the device's; empty for the era
- * @param retiredAt the newest change that retired its standing names, the plain one included
- * @param retaggedAt the newest that retired its tagged standing name, and so at least {@code
- *     retiredAt}
+ * @param retiredAt the newest change that retired its plain names
+ * @param retaggedAt the newest that retired its tagged standing name
  * @param endedAt the newest edit that ended every login on the device
  * @param crossedAt the newest {@link Tenure#crossedAt} of any address that the device has had
  * @param closedAt the newest close
@@ -41,6 +40,10 @@ public record Retirement(
 
   Retirement withoutStandingNames(long index) {
     return new Retirement(name, index, index, endedAt, crossedAt, closedAt, closeSaw, sweptAt);
+  }
+
+  Retirement withoutPlainNames(long index) {
+    return new Retirement(name, index, retaggedAt, endedAt, crossedAt, closedAt, closeSaw, sweptAt);
   }
 
   Retirement retagged(long index) {

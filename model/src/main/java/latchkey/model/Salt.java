@@ -1,8 +1,9 @@
 package latchkey.model;
 
 /**
- * A random number in the tags of login names. Two restores or overrides from the same data may use
- * the same indexes, and must still give no name twice.
+ * A random number in the tags of login names, and in sign-ins. Two restores or overrides from the
+ * same data may use the same indexes, and must still give no name twice, nor take each other's
+ * sign-ins.
  *
  * @param drawnAt its index, or 0 if there is none
  */

@@ -1,20 +1,33 @@
 package latchkey.model;
 
 import java.util.Optional;
-import latchkey.wire.Codec;
+import latchkey.wire.Since;
 
 /**
  * Proof that a principal signed in.
  *
  * @param keySerial the job key that it was traded for, or 0 for an engineer
  * @param epoch the directory index at which it was issued
+ * @param salt the {@link Salt} at that index, or 0. It is checked at each use, and a login forgets
+ *     it
  */
-public record SignIn(String principal, long serial, long keySerial, long epoch, long expiresAtMs)
+public record SignIn(
+    String principal,
+    long serial,
+    long keySerial,
+    long epoch,
+    long expiresAtMs,
+    @Since(5) long salt)
     implements Decision {
-  private static final Codec<SignIn> CODEC = Codec.of(SignIn.class);
+  private static final SignedForm<SignIn> FORM = new SignedForm<>(SignIn.class);
 
   /** These bits of an engineer's serial are those of its enrolment's version. */
   private static final long ENROLMENT_BITS = (1 << 24) - 1;
+
+  /** With no salt. */
+  public SignIn(String principal, long serial, long keySerial, long epoch, long expiresAtMs) {
+    this(principal, serial, keySerial, epoch, expiresAtMs, 0);
+  }
 
   /** The serial of an engineer's sign-in, which shows the password that it was made with. */
   public static long serialFor(Enrolment enrolment, long random) {
@@ -28,12 +41,12 @@ public record SignIn(String principal, long serial, long keySerial, long epoch, 
 
   /** Empty unless this cluster signed exactly this text. Says nothing of expiry or marks. */
   public static Optional<SignIn> verify(String credential, Keyring keyring) {
-    return keyring.verify(Keyring.Purpose.SIGN_IN, credential).map(CODEC::decode);
+    return keyring.verify(Keyring.Purpose.SIGN_IN, credential).map(FORM::decode);
   }
 
   /** The bearer credential. The same sign-in always gives the same text. */
   public String credential(Keyring keyring) {
-    return keyring.sign(Keyring.Purpose.SIGN_IN, CODEC.encode(this));
+    return keyring.sign(Keyring.Purpose.SIGN_IN, FORM.encode(this, salt != 0));
   }
 
   public Subject subject() {

@@ -6,8 +6,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,12 +60,19 @@ public final class Table<K, V> {
   /** The values that the other has not, at the cost of the buckets that the two do not share. */
   @SuppressWarnings("ReferenceEquality")
   public Stream<V> notIn(Table<K, V> other) {
-    return IntStream.range(0, buckets.size())
-        .filter(bucket -> buckets.get(bucket) != other.buckets.get(bucket))
-        .mapToObj(bucket -> buckets.get(bucket).entrySet())
-        .flatMap(Collection::stream)
-        .filter(entry -> !entry.getValue().equals(other.get(entry.getKey())))
-        .map(Map.Entry::getValue);
+    var values = new ArrayList<V>();
+    Object[] own = buckets.toArray();
+    Object[] theirs = other.buckets.toArray();
+    for (int bucket = 0; bucket < own.length; bucket++) {
+      if (own[bucket] != theirs[bucket]) {
+        for (Map.Entry<K, V> entry : buckets.get(bucket).entrySet()) {
+          if (!Objects.equals(entry.getValue(), other.get(entry.getKey()))) {
+            values.add(entry.getValue());
+          }
+        }
+      }
+    }
+    return values.stream();
   }
 
   public Editor edit() {

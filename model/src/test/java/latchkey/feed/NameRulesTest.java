@@ -19,6 +19,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
 import latchkey.model.Device;
@@ -32,6 +33,7 @@ import latchkey.model.Prefix;
 import latchkey.model.Refused;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
+import latchkey.model.Upstream;
 import latchkey.wire.Feature;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +76,30 @@ class NameRulesTest {
 
     assertThat(rules().standingName(ALICE, "a")).isEqualTo(PLAIN);
     assertThat(fates(old, later, logIn(signIn(), X, tagged))).containsExactly(RETIRED, LIVE, LIVE);
+  }
+
+  @Test
+  void aNewUpstreamRetiresItsDevicesPlainNamesAndNoOthers() {
+    Login ofASignIn = logIn(signIn(), X);
+    Login standing = logIn(signIn(), X, LoginName.standing(ALICE, 0));
+
+    mirror.step(withAnUpstream("a", X));
+
+    assertThat(rules().isPlainRetired("anybody", "a")).isTrue();
+    assertThat(fates(ofASignIn, standing)).containsOnly(LIVE);
+    mirror.step(new Delta.Closed(List.of(Subject.device("a")), false, mirror.index()));
+    mirror.step(withAnUpstream("a", FRESH));
+    assertThat(rules().isPlainRetired("anybody", "a")).isFalse();
+  }
+
+  @Test
+  void aNewRecordWithAnUpstreamHasThemRetiredOnlyIfItsBoxHadAnother() {
+    mirror.step(edit(new Edit.RemoveDevice("a")));
+    mirror.step(withAnUpstream("heir", X));
+    mirror.step(withAnUpstream("new", FRESH));
+
+    assertThat(rules().isPlainRetired(ALICE, "heir")).isTrue();
+    assertThat(rules().isPlainRetired(ALICE, "new")).isFalse();
   }
 
   @Test
@@ -232,6 +258,16 @@ class NameRulesTest {
     mirror.step(new Delta.Raised(LEVEL));
     mirror.step(edit(put("a", X, NXOS, "west"), put("b", Y, IOS, "west")));
     return mirror;
+  }
+
+  private Delta withAnUpstream(String name, Prefix box) {
+    var servers = List.of(Upstream.Server.parse("192.0.2.31"));
+    var secrets = recordAt(Y).sealedSecrets();
+    return edit(
+        new Edit.PutUpstream(new Upstream("old", servers, Optional.empty(), List.of())),
+        new Edit.PutDevice(
+            new Device(
+                name, box, NXOS, "west", List.of(), secrets, false, 0, false, List.of(), "old")));
   }
 
   private NameRules rules() {

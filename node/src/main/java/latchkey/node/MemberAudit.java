@@ -8,6 +8,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import latchkey.audit.Channel;
@@ -46,6 +47,8 @@ final class MemberAudit {
   /** Whether the retention lets a file go. Only a store knows what exporters wait for. */
   private volatile Predicate<Extent> released = _ -> false;
 
+  private volatile Consumer<String> oldFiles = _ -> {};
+
   /** Records of its own from earlier runs are offered to the region's store members again. */
   MemberAudit(Node node) {
     this.node = node;
@@ -80,6 +83,11 @@ final class MemberAudit {
     }
   }
 
+  /** Searches then name the region until members have that server's files. */
+  void expectOldFilesOf(String server) {
+    oldFiles.accept(server);
+  }
+
   /** A folder that cannot be used is logged, and stops nothing else that the member does. */
   void holdCopies(LinkListener listener, Path runDir, BooleanSupplier leads) {
     Path dir = node.config.auditDir().resolve("copies");
@@ -96,6 +104,7 @@ final class MemberAudit {
                 writers.note(record);
               }
             });
+    oldFiles = copies.writers().withOldFiles()::add;
     released = file -> copies.isExpired(file) && holds.releases(file.ranges());
     shelf.start(
         new Keeping(lane) {
@@ -130,6 +139,8 @@ final class MemberAudit {
               }
               if (sure) {
                 writers.save();
+              } else {
+                writers.saveWhoHasOldFiles();
               }
             }
           }

@@ -119,13 +119,14 @@ public final class MemberNode {
             node.config.cluster(), members, config.dataDir(), Timing.REGION, overrideReason),
         new MemoryRecord(config.runDir(), node.config.cluster(), node.id()),
         config.runDir(),
-        (log, _) ->
+        (log, audit) ->
             StoreMember.start(
                 node.around,
                 config.shard(),
                 log,
                 Runtime.getRuntime().maxMemory(),
-                new ServersFile(node.config.auditDir().resolve(".servers"))));
+                new ServersFile(
+                    node.config.auditDir().resolve(".servers"), audit::expectOldFilesOf)));
   }
 
   private static void run(

@@ -10,6 +10,7 @@ import java.util.Properties;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import latchkey.linux.DurableFile;
 import latchkey.store.ServerMemory;
 import org.slf4j.Logger;
@@ -20,11 +21,18 @@ final class ServersFile implements ServerMemory {
   private static final Logger LOG = LoggerFactory.getLogger(ServersFile.class);
 
   private final Path path;
+  private final Consumer<String> uncopied;
   private final Executor writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("servers").factory());
 
-  ServersFile(Path path) {
+  ServersFile(Path path, Consumer<String> uncopied) {
     this.path = path;
+    this.uncopied = uncopied;
+  }
+
+  @Override
+  public void noteUncopied(String server) {
+    uncopied.accept(server);
   }
 
   @Override

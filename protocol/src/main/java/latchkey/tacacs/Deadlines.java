@@ -116,6 +116,9 @@ public final class Deadlines {
       return nowMs + TRY_MS;
     }
     long usableMs = leftMs > WAY_BACK_MS ? leftMs - WAY_BACK_MS : leftMs / 2;
-    return nowMs + Math.clamp(usableMs - stops.nextMayLastMs(), 0, TRY_MS);
+    // A collection can take a whole burst. Only under a lease is a decision near enough to risk
+    // that.
+    int stopsAhead = leased.getAsBoolean() ? 1 : 2;
+    return nowMs + Math.clamp(usableMs - stops.nextMayLastMs(stopsAhead), 0, TRY_MS);
   }
 }

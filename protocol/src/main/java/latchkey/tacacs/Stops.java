@@ -38,11 +38,11 @@ final class Stops {
 
   /** Whether a request that arrived then has met a stop, or is about to. */
   boolean mayHoldUp(long arrivedMs) {
-    return arrivedMs < wokeAtMs || nextMayLastMs() > 0;
+    return arrivedMs < wokeAtMs || nextMayLastMs(1) > 0;
   }
 
-  /** A guess with some room. It is 0 unless the process runs in bursts. */
-  long nextMayLastMs() {
-    return Math.min(lastMs, lastButOneMs) * 3 / 2;
+  /** A guess for so many stops, with some room. It is 0 unless the process runs in bursts. */
+  long nextMayLastMs(int stops) {
+    return Math.min(lastMs, lastButOneMs) * (2L * stops + 1) / 2;
   }
 }

@@ -200,6 +200,19 @@ class ConnectionTest {
     assertThat(deniedInBurstsAfterMs(stopMs)).isLessThanOrEqualTo(2800);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {100, 400, 700, 1000, 1600, 2000})
+  void andWithNoLeaseABurstIsToSpare(long stopMs) {
+    assertThat(deniedInBurstsAfterMs(stopMs) + stopMs).isLessThanOrEqualTo(2800);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {400, 1000, 1600})
+  void butUnderALeaseEveryBurstIsUsed(long stopMs) {
+    wire.leased = true;
+    assertThat(deniedInBurstsAfterMs(stopMs)).isBetween(2800 - stopMs * 3 / 2, 2800L);
+  }
+
   private long deniedInBurstsAfterMs(long stopMs) {
     var never = new CompletableFuture<AuthorizationReply>();
     device.decision = () -> never;

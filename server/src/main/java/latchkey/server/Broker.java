@@ -63,6 +63,7 @@ public final class Broker {
 
   private final Arrivals arrivals;
   private final Intake intake;
+  private final BulkTurns bulkTurns;
   private final Spreading spreading;
   private final Map<List<Bytes>, List<byte[]>> openedSecrets = new ConcurrentHashMap<>();
   private final Opening opening;
@@ -83,6 +84,7 @@ public final class Broker {
     var signIns = new SignIns(core, passwords, lastAdmin);
     mints = new Mints(core);
     intake = new Intake(core);
+    bulkTurns = new BulkTurns(core.loop);
     spreading = new Spreading(core.loop, portsOpen);
     logins = new Logins(core, cache);
     authorizer = new Authorizer(core, cache);
@@ -233,6 +235,10 @@ public final class Broker {
 
   public Intake intake() {
     return intake;
+  }
+
+  public BulkTurns bulkTurns() {
+    return bulkTurns;
   }
 
   public Spreading spreading() {

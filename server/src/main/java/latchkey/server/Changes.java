@@ -444,8 +444,10 @@ public final class Changes {
     if (!endOnly(by, marks)) {
       return by;
     }
-    long epoch = Math.max(by.epoch(), core.view().marks().horizon());
-    return new SignIn(by.principal(), by.serial(), by.keySerial(), epoch, Long.MAX_VALUE);
+    View view = core.view();
+    long epoch = Math.max(by.epoch(), view.marks().horizon());
+    long salt = epoch == by.epoch() ? by.salt() : view.saltAt(epoch);
+    return new SignIn(by.principal(), by.serial(), by.keySerial(), epoch, Long.MAX_VALUE, salt);
   }
 
   private static boolean endOnly(SignIn signIn, List<Mark> marks) {

@@ -2,6 +2,7 @@ package latchkey.server;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.stream.Collectors.partitioningBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import latchkey.feed.Outlook;
 import latchkey.feed.View;
+import latchkey.model.Device;
+import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -90,7 +93,8 @@ final class LineReads {
   private void sendBy(long timeMs) {
     if (timeMs < sendAtMs) {
       sendAtMs = timeMs;
-      core.loop.schedule(timeMs - core.loop.monotonicMs(), () -> takeAll().forEach(this::send));
+      core.loop.schedule(
+          timeMs - core.loop.monotonicMs(), () -> takeAll().forEach(this::sendApart));
     }
   }
 
@@ -109,6 +113,23 @@ final class LineReads {
     sendAtMs = Long.MAX_VALUE;
     awaited = false;
     return batches;
+  }
+
+  /** A shard holds a whole request back for one line that has yet to arrive there. */
+  private void sendApart(List<Read> batch) {
+    Layout layout = core.around.layout();
+    if (layout.growths().isAtRest()) {
+      send(batch);
+      return;
+    }
+    batch.stream().collect(partitioningBy(it -> isOnItsWay(it.line(), layout))).values().stream()
+        .filter(part -> !part.isEmpty())
+        .forEach(this::send);
+  }
+
+  private boolean isOnItsWay(Line line, Layout layout) {
+    Device device = core.view().estate().devices().get(line.device());
+    return device != null && layout.isOnItsWay(device, line);
   }
 
   private void send(List<Read> batch) {

@@ -91,13 +91,12 @@ public final class Mints {
             });
   }
 
-  /** The region that serves the device, if that is one for which this region could stand in. */
+  /** The region that the device needs, if that is one for which this region could stand in. */
   public Optional<String> otherRegionOf(String device) {
     Layout layout = core.around.layout();
     return Optional.ofNullable(core.view().estate().devices().get(Names.fold(device)))
-        .map(layout::homeOf)
-        .filter(standIns::isAbroad)
-        .map(home -> layout.regions().get(home.region()).name());
+        .flatMap(standIns::otherRegionOf)
+        .map(layout::nameOf);
   }
 
   /**

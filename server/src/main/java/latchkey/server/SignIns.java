@@ -142,7 +142,8 @@ public final class SignIns {
             core.around.random().nextLong(),
             key.subject().serial(),
             epoch,
-            expiresAtMs);
+            expiresAtMs,
+            view.saltAt(epoch));
     Refusal refusal = view.marks().against(signIn);
     refusal = refusal != null ? refusal : ahead.against(signIn);
     if (refusal != null) {

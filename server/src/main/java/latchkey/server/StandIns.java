@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import latchkey.model.Device;
+import latchkey.model.Drain;
 import latchkey.model.Layout;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -16,6 +17,7 @@ import latchkey.model.SignIn;
 import latchkey.model.Standing;
 import latchkey.store.StandIn;
 import latchkey.wire.Feature;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether this region stands in for another's shard, and remembers the shards that have
@@ -54,13 +56,14 @@ final class StandIns {
   }
 
   /** Whether this region could stand in for that shard at all. */
-  boolean isAbroad(Layout.Shard home) {
+  private boolean isAbroad(Layout.Shard home) {
     return home.region() != region && Feature.LOGIN_NAMES.isOnAt(core.mirror.level());
   }
 
   /**
    * Empty if the mint is for the device's home to decide. One that allows no stand-in is refused at
-   * once if that has long been silent, so that its client can try the home's own servers.
+   * once if that has long been silent, so that its client can try the home's own servers. A drain's
+   * step that does not end counts as a home that does not answer.
    */
   CompletableFuture<Optional<StandIn>> choose(SignIn by, String name, boolean mayStandIn) {
     Device device =
@@ -68,6 +71,34 @@ final class StandIns {
     if (device == null || core.againstUse(by) != null) {
       return completedFuture(Optional.empty());
     }
+    Drain drain = mayStandIn ? carrying(device) : null;
+    // What the drained region would keep as a stand-in is in the same step.
+    if (drain == null || drain.region() == region) {
+      return byItsHome(device, mayStandIn);
+    }
+    return core.loop
+        .call(() -> core.progress.await(() -> carrying(device) == null, PROBE_MS))
+        .thenCompose(
+            arrived ->
+                arrived || core.lease.standing() != Standing.CURRENT
+                    ? byItsHome(device, true)
+                    : completedFuture(Optional.of(new StandIn(region))));
+  }
+
+  /** A device that is on its way to this region needs the one that it comes from. */
+  Optional<Integer> otherRegionOf(Device device) {
+    Layout.Shard home = core.around.layout().homeOf(device);
+    return isAbroad(home)
+        ? Optional.of(home.region())
+        : Optional.ofNullable(carrying(device)).map(Drain::from);
+  }
+
+  private @Nullable Drain carrying(Device device) {
+    Layout layout = core.around.layout();
+    return layout.carrying(layout.indexOf(device.region()), device.name());
+  }
+
+  private CompletableFuture<Optional<StandIn>> byItsHome(Device device, boolean mayStandIn) {
     Layout.Shard home = core.around.layout().homeOf(device);
     if (mayStandIn && isAbroad(home)) {
       return unlessItAnswers(home);

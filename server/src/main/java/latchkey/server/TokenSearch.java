@@ -29,12 +29,13 @@ record TokenSearch(
         deadlineMs,
         ask.apply(likely)
             .thenCompose(
-                it -> isFound(it) ? completedFuture(it) : beyond(likely, layout, deadlineMs)));
+                it -> it.isFound() ? completedFuture(it) : beyond(likely, it, layout, deadlineMs)));
   }
 
-  private CompletableFuture<Redemption> beyond(Layout.Shard asked, Layout layout, long deadlineMs) {
+  private CompletableFuture<Redemption> beyond(
+      Layout.Shard asked, Redemption answer, Layout layout, long deadlineMs) {
     Drain drain = layout.drains().emptied();
-    return drain != null && drain.region() == named.region()
+    return drain != null && drain.region() == named.region() && !answer.mayBeForgotten()
         ? askAllBut(asked, layout)
         : askNamed(layout, deadlineMs);
   }
@@ -60,7 +61,7 @@ record TokenSearch(
     outside.add(drain == null ? failedFuture(new Refused(Refusal.NO_STORE)) : requireStill(drain));
     for (Layout.Shard shard : layout.shards()) {
       if ((drain == null || shard.region() != drain.region()) && !shard.equals(asked)) {
-        outside.add(ask.apply(shard).thenApply(it -> isFound(it) && result.complete(it)));
+        outside.add(ask.apply(shard).thenApply(it -> it.isFound() && result.complete(it)));
       }
     }
     CompletableFuture.allOf(
@@ -93,9 +94,5 @@ record TokenSearch(
                         current && drain.equals(core.view().drains().of(drain.region()))
                             ? completedFuture(true)
                             : failedFuture(new Refused(Refusal.NO_STORE))));
-  }
-
-  private static boolean isFound(Redemption answer) {
-    return !answer.tokenId().isEmpty();
   }
 }

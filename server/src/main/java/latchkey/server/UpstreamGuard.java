@@ -29,6 +29,7 @@ public final class UpstreamGuard {
 
   private final Core core;
   private final Naming naming;
+  private final UpstreamNames names = new UpstreamNames();
   private final Function<Asker, LineReads> reads;
 
   UpstreamGuard(Core core, Function<Asker, LineReads> reads) {
@@ -53,9 +54,9 @@ public final class UpstreamGuard {
   /** A login that died stays dead after its name is closed. */
   private CompletableFuture<?> requireNoRevokedLogin(Asker asker) {
     Line line = asker.line();
-    boolean wasEverRetired = core.view().names().plainRetiredAt(line.user(), line.device()) != 0;
+    boolean wasEverRevoked = core.view().names().retaggedAt(line.user(), line.device()) != 0;
     if (!asker.device().platform().mayAskAboutCommands()
-        || (!wasEverRetired && core.mirror.outlook().isEmpty())) {
+        || (!wasEverRevoked && core.mirror.outlook().isEmpty())) {
       return completedFuture(null);
     }
     return naming
@@ -68,13 +69,7 @@ public final class UpstreamGuard {
     Line line = asker.line();
     naming.requireProven(asker);
     refuse(core.localLocks().against(line));
-    refuse(Foresight.lockIn(core.mirror.outlook().marks(), line.user(), line.device()));
-    refuse(Foresight.lockIn(core.view().marks(), line.user(), line.device()));
-    // A shard forgets, so only the directory can say that no revoked shell has this name.
-    if (core.mirror.outlook().marks().newestOnLogins(line.user(), line.device()) != 0
-        || core.view().names().isPlainRetired(line.user(), line.device())) {
-      throw new Refused(Refusal.BARRED);
-    }
+    names.meantBy(asker.user(), core.view()).forEach(user -> requireClear(user, line.device()));
     refuse(core.foresight.awaits(line.device()) ? Refusal.NO_STORE : null);
     Estate estate = core.view().estate();
     Device record = estate.deviceAt(asker.address());
@@ -83,6 +78,17 @@ public final class UpstreamGuard {
       throw new Refused(Refusal.NO_LOGIN);
     }
     return upstream;
+  }
+
+  private void requireClear(String user, String device) {
+    refuse(core.localLocks().against(user, device));
+    refuse(Foresight.lockIn(core.mirror.outlook().marks(), user, device));
+    refuse(Foresight.lockIn(core.view().marks(), user, device));
+    // A shard forgets, so only the directory can say that no token's shell has this name.
+    if (core.mirror.outlook().marks().newestOnLogins(user, device) != 0
+        || core.view().names().isPlainRetired(user, device)) {
+      throw new Refused(Refusal.BARRED);
+    }
   }
 
   private static void refuse(@Nullable Refusal reason) {

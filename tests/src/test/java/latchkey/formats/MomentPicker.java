@@ -59,7 +59,10 @@ final class MomentPicker {
     var results = new SummaryGeneratingListener();
     ScopedValue.where(World.MADE, worlds)
         .run(() -> LauncherFactory.create().execute(request, results));
-    assertThat(results.getSummary().getFailures()).as(scenario).isEmpty();
+    assertThat(results.getSummary().getFailures())
+        .as(scenario)
+        .map(it -> it.getException())
+        .isEmpty();
     return worlds;
   }
 

@@ -13,27 +13,27 @@ import latchkey.model.Subject;
 import latchkey.restore.AuditSources;
 import latchkey.restore.Basis;
 import latchkey.restore.LaterRecords;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * What a restore reads, as a lab of release 0.4.0 wrote it. That lab locked job-1 at index 4 and
+ * What a restore reads, as labs of each level wrote it. Each lab locked job-1 at index 4 and
  * revoked job-2 at index 5. Its keyring seals nothing else.
  */
 class StoredBackupTest {
-  private static final int LEVEL = 4;
 
-  @Test
-  void aBackupOpensWithItsEstateItsSecretsAndItsMarks() throws IOException {
-    Path folder = Samples.releasedFolder(LEVEL, "backup");
+  @ParameterizedTest
+  @CsvSource({"4, 410bcefccddb297d", "5, 19889bb4c026ceac"})
+  void aBackupOpensWithItsEstateItsSecretsAndItsMarks(int level, String cluster)
+      throws IOException {
+    Path folder = Samples.releasedFolder(level, "backup");
     Keyring keyring = Keyring.parse(Files.readString(folder.resolve("keyring")));
     View view;
     try (var file = Files.newInputStream(folder.resolve("sample.backup"))) {
-      view = Backup.open(file, "410bcefccddb297d", keyring).view();
+      view = Backup.open(file, cluster, keyring).view();
     }
 
-    assertThat(view.level()).isEqualTo(LEVEL);
+    assertThat(view.level()).isEqualTo(level);
     assertThat(view.estate().accounts().values()).hasSize(7);
     assertThat(view.estate().devices().values().flatMap(it -> it.sealedSecrets().stream()))
         .hasSize(18)
@@ -44,11 +44,11 @@ class StoredBackupTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"audit-of-a-server", "audit-copies"})
-  void auditFilesGiveARestoreTheirChanges(String kind) throws IOException {
+  @CsvSource({"4, audit-of-a-server", "4, audit-copies", "5, audit-of-a-server", "5, audit-copies"})
+  void auditFilesGiveARestoreTheirChanges(int level, String kind) throws IOException {
     var sources = new AuditSources(new LaterRecords(new Basis(View.EMPTY), 0));
 
-    assertThat(sources.read(Samples.releasedFolder(LEVEL, kind))).as("damaged files").isEmpty();
+    assertThat(sources.read(Samples.releasedFolder(level, kind))).as("damaged files").isEmpty();
     assertThat(sources.records().newestIndex()).isEqualTo(5);
   }
 }

@@ -17,34 +17,47 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StoredMomentsTest {
   private static final String KIND = "moments";
   private static final int FIRST_LEVEL_WITH_MOMENTS = 4;
-  private static final int LAST_RELEASED_LEVEL = 4;
+  private static final int LAST_RELEASED_LEVEL = 5;
 
   private static final List<String> SCENARIOS =
       List.of(
-          "LostDirectoryTest#aRegionThatWasCutOffDuringTheRestoreBringsItsDenialsBack",
-          "LostDirectoryTest#aDeviceThatOnlyTheCutRegionSawEditedIsLockedUnlessItWasAppliedAgain",
-          "LostDirectoryTest#norDoesOneOnADiskFromBeforeTheUpgrade",
-          "LostDirectoryTest#aMoveThatAnOverrideKeepsLocksNothingThoughAWitnessIsAhead",
-          "LostDirectoryTest#anOverrideThatLosesTheLastAdminsNewKeyTakesItFromAWitness",
-          "DivergenceTest#aRegionThatHasDivergedRefusesInACutTooWhoeverLeadsIt",
-          "GuardedChangesTest#norThroughAnEditOfAGrantThatItHad",
-          "MarkingTest#aKeyThatNoJobHasHadIsUnknown",
-          "MarkingTest#theRetryOfAGroupsLockLocksNobodyWhateverHasBecomeOfTheGroup",
-          "GrowthTest#shellsBarsTokensAndReceiptsAllMoveWithTheirDevices",
-          "GrowthTest#norAreTheyIfTheGrowthWasAtTheEarlierLevel",
-          "GrowthTest#aSenderThatCountsALossKeepsTheTokensFromAfterItsRestart",
-          "GrowthTest#aRenameEndsTheLoginsOfARecordThatHasMoved",
-          "HeldLocksTest#everyShardOfItsRegionHoldsALockAgainstAnotherRegionsServer",
-          "DepositsTest#aLoginWhoseReplyIsLostIsRecoveredWithTheOutcomeThatItsDeviceHeard",
-          "IntentsTest#aLogThatHangsStopsNoLock",
+          "UpgradeToNamesTest#aRevokedTokenRetiresItsPrincipalsNameAndNoOther",
+          "UpgradeToNamesTest#aServerThatHasYetToLearnTheLevelMakesNoRevocationOfALogout",
+          "StandInsTest#aDeadRegionsDevicesTakeLoginsWhichGoOnThroughItsServersOnceItIsBack",
+          "StandInsTest#aShellUnderThePlainNameIsListedUntilItsStopComesToItsHome",
+          "SingleSignOnTest#aProofRacedAtEveryServerSignsInOnceAndItsRetryGetsTheSame",
+          "SingleSignOnTest#aRestoreThatForgetsASpentProofDoesNotReviveIt",
+          "LocksTest#aLockedDeviceTakesNoTokenAndKeepsNoLogin",
+          "LocksTest#eachLockIsListedAndReleasedOnItsOwn",
+          "OneEraTwiceTest#soDoesOneIfTheDataIsFromBeforeTheUpgrade",
+          "OneEraTwiceTest#aWitnessThatMissedTheSecondTimeHandsOverItsLocks",
+          "RestoredWitnessTest#aServerThatRanThroughoutShowsThatMarksAreMissing",
           "SampleScenarios#aDeviceThatTakesDisconnectsIsRemoved",
           "SampleScenarios#aLockedBoxFallsIntoItsNetwork",
-          "SampleScenarios#aGroupOfDevicesIsLocked",
-          "SampleScenarios#aClosedLineIsRevoked",
-          "SampleScenarios#aBoxWithAClosedLineAndNoTimesGetsOwnPorts",
-          "SampleScenarios#aLinuxPromptStaysOpen",
-          "SampleScenarios#aLineHasMoreLoginsThanItNames",
-          "SampleScenarios#aDeviceConfirmsAClose");
+          "DrainTest#norDoesOneUnderAFormerNameWhileDevicesMove",
+          "DrainTest#shellsAndTokensOutlastARegionThatIsSwitchedOffPastTheCeiling",
+          "DrainTest#aShellThatALostRegionLetsInGetsNoRightsFromTheNewHomesLogin",
+          "DrainTest#devicesGoBackToTheirOwnRegionIfTheirHostIsLost",
+          "MovesTest#aMoveInACutRetiresNoPlainName",
+          "MovesTest#aBoxThatIsRenumberedWhileItsFormerHomeIsCutOffKeepsOnlyItsGoodShells",
+          "LoginNamesTest#aCloseBringsThePlainNameBackBesideTheTaggedOneAndRevivesNoLogin",
+          "LostDirectoryTest#aCutRegionTakesNoNewSignInFromAPasswordThatItKnowsToBeReplaced",
+          "LostDirectoryTest#aMoveThatAnOverrideKeepsLocksNothingThoughAWitnessIsAhead",
+          "LostDirectoryTest#oneThatLosesTheLastAdminsUnlockAddsANewAdminAndNamesTheLock",
+          "GrowthTest#aSenderThatWasRestoredPassesOnItsLossOnceItKnowsOfIt",
+          "MarksAheadTest#aCatchUpThatNeedsAnImageEndsAndDeniesNothing",
+          "MarksAheadTest#aMarkBehindTheEditsEndsItsOwnLoginAndNoOtherLine",
+          "MarksAheadTest#soDoEditsThatTakeRightsAway",
+          "MarksAheadTest#aDeviceThatLosesAnotherGroupKeepsItsShells",
+          "MarksAheadTest#aBoxThatIsRenamedAndThenLockedRunsNothingUnderItsOldName",
+          "SampleScenarios#anEstateHasASyncAnUpstreamAndChangeWindows",
+          "SampleScenarios#aServerNamesItsLastRecord",
+          "SampleScenarios#aCommitThatAskedNoShardRetiresEveryName",
+          "SampleScenarios#boxesAreRenamedWhileADrainMovesThem",
+          "SampleScenarios#tokensMoveToAnotherRegionsSecondShard",
+          "SampleScenarios#aLoginComesOverRadius",
+          "SampleScenarios#aPrincipalIsAddedWhereNamesMayCollide",
+          "SampleScenarios#aLargeChangeNamesItsRecords");
 
   @BeforeAll
   static void pickAfreshIfAsked() throws IOException, ReflectiveOperationException {

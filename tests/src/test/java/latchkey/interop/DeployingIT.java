@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the deployment page's own commands on the release archive, as a user other than root. */
 @Timeout(300)
 class DeployingIT {
+  private static final Path PAGE = Path.of("docs/deploying.md");
   private static final Pattern SHELL_BLOCK = Pattern.compile("(?s)```sh\n(.*?)```");
   private static final Pattern UNPACK = Pattern.compile("tar -xzf (\\S+)\ncd \\S+\n");
   private static final String CLEAN_UP =
@@ -30,11 +31,9 @@ class DeployingIT {
   @Test
   void theTrialClusterAcceptsATokenOnce() throws Exception {
     Tool.RADCLIENT.require();
-    String page = Files.readString(Path.of("docs/deploying.md"));
-    var unpack = UNPACK.matcher(page).results().findFirst().orElseThrow();
-    Files.copy(Path.of("target", unpack.group(1)), home.resolve(unpack.group(1)));
+    String page = Files.readString(PAGE);
     var script = new StringBuilder(CLEAN_UP);
-    script.append(unpack.group());
+    script.append(unpacking());
     SHELL_BLOCK
         .matcher(page.substring(page.indexOf("## 2."), page.indexOf("## 3.")))
         .results()
@@ -45,6 +44,25 @@ class DeployingIT {
     assertThat(output)
         .containsSubsequence("Access-Accept", "Access-Reject", "The second try was refused.")
         .doesNotContain("The first try was refused.");
+  }
+
+  @Test
+  void aReleaseThatWasMovedAfterItsRehearsalRunsTheDemo() throws Exception {
+    String steps =
+        """
+        ./latchkey rehearse
+        mv "$PWD" ~/moved
+        ~/moved/latchkey demo
+        """;
+
+    assertThat(run(unpacking() + steps)).contains("Every answer was right");
+  }
+
+  /** Puts the archive in the home folder, and returns the page's commands that unpack it. */
+  private String unpacking() throws IOException {
+    var unpack = UNPACK.matcher(Files.readString(PAGE)).results().findFirst().orElseThrow();
+    Files.copy(Path.of("target", unpack.group(1)), home.resolve(unpack.group(1)));
+    return unpack.group();
   }
 
   private String run(String script) throws IOException, InterruptedException {

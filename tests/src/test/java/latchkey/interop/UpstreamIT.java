@@ -11,6 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import latchkey.api.MarkSpec;
+import latchkey.api.MarksRequest;
+import latchkey.api.SubjectKind;
 import latchkey.api.TokenReply;
 import latchkey.cli.Launcher;
 import latchkey.client.Client;
@@ -141,9 +144,7 @@ class UpstreamIT {
     assertThat(plain.run("show version")).startsWith("FAIL").contains("revoked");
     assertThat(plain.logIn(PASSWORD)).startsWith("FAIL");
     assertThat(old.heard).noneMatch(it -> it.matches(".* (start|authorize) " + job + ".*"));
-    latchkey("logins", "close", "--user", job, "--dry-run");
-    Launcher.Result closed = latchkey("logins", "close", "--user", job, "--reason", "none is open");
-    assertThat(closed.status()).as(closed.output()).isZero();
+    close("--user", job);
     apply(device("eos", "old"));
     assertThat(plain.logIn(PASSWORD)).startsWith("PASS");
     change("lock", "device:" + router);
@@ -156,6 +157,7 @@ class UpstreamIT {
     add(platform, "");
     assertThat(plain.logIn(mint().token())).startsWith("PASS");
     assertThat(apply(device(platform, "old"))).contains("plain login names go to an upstream");
+    close("--device", router);
     TokenReply token = mint();
     RouterShell tagged = shellOf(token.user());
     assertThat(tagged.logIn(token.token())).startsWith("PASS");
@@ -165,6 +167,64 @@ class UpstreamIT {
     assertThat(tagged.run("show version")).startsWith("FAIL").contains("revoked");
     assertThat(plain.run("show version")).startsWith("FAIL").contains("revoked");
     assertThat(old.heard).noneMatch(it -> it.contains(job));
+  }
+
+  @Test
+  void aLockReachesTheOtherSpellingsOfItsUser() throws Exception {
+    add("ios", "old");
+    var spellings =
+        List.of("CORP\\" + job, job + "@corp.example", "J" + job.substring(1) + "@CORP");
+    for (String spelling : spellings) {
+      assertThat(shellOf(spelling).logIn(PASSWORD)).as(spelling).startsWith("PASS");
+    }
+
+    change("lock", job);
+
+    for (String spelling : spellings) {
+      assertThat(shellOf(spelling).logIn(PASSWORD)).as(spelling).matches("FAIL.*locked.*");
+      assertThat(shellOf(spelling).run("show version")).as(spelling).matches("FAIL.*locked.*");
+    }
+    assertThat(shellOf("CORP\\" + job + ".junior").logIn(PASSWORD)).startsWith("PASS");
+    for (String odd : List.of("corp/" + job, job + " ", job + "%corp", job.replace('o', 'ö'))) {
+      assertThat(shellOf(odd).logIn(PASSWORD)).as(odd).startsWith("FAIL");
+    }
+  }
+
+  @Test
+  void soDoTheLockAndTheRemovalOfAPrincipalWhoseNameHasADomain() throws Exception {
+    add("ios", "old");
+    apply("principals: [{name: ann@corp.example, kind: job}, {name: bo@corp.example, kind: job}]");
+    var spellings = List.of("ann", "CORP\\ann", "ann@corp", "bo", "bo@corp");
+    for (String spelling : spellings) {
+      assertThat(shellOf(spelling).logIn(PASSWORD)).as(spelling).startsWith("PASS");
+    }
+
+    change("lock", "ann@corp.example");
+    apply("remove: {principals: [bo@corp.example]}");
+
+    for (String spelling : spellings) {
+      assertThat(shellOf(spelling).logIn(PASSWORD)).as(spelling).startsWith("FAIL");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ios", "eos"})
+  void aTokensShellFromBeforeTheSwitchDoesNotOutlastItsLogout(String platform) throws Exception {
+    add(platform, "");
+    String signIn = signIn();
+    assertThat(plain.logIn(client.mint(signIn, router).join().token())).startsWith("PASS");
+    assertThat(apply(device(platform, "old"))).contains("logins close --device " + router);
+
+    String id = client.whoami(signIn).join().signIn();
+    var logout = MarkSpec.of("logout", SubjectKind.SIGN_IN, id, null);
+    client.mark(signIn, new MarksRequest(Client.newRequestId(), List.of(logout))).join();
+
+    assertThat(plain.run("show version")).startsWith("FAIL");
+    assertThat(old.heard).noneMatch(it -> it.contains(job));
+    close("--device", router);
+    apply(device(platform, "old"));
+    assertThat(plain.logIn(PASSWORD)).startsWith("PASS");
+    assertThat(plain.run("show version")).startsWith("PASS");
   }
 
   @Test
@@ -230,6 +290,7 @@ class UpstreamIT {
         .contains("There is no upstream odl");
 
     apply(device("ios", "old"));
+    close("--device", router);
     assertThat(latchkey("apply", file("remove: {upstreams: [old]}")).output())
         .contains("needs upstream old");
     assertThat(latchkey("get", "upstreams").output()).contains(old.address());
@@ -266,6 +327,12 @@ class UpstreamIT {
         .doesNotContain("rancid");
   }
 
+  private static void close(String option, String name) throws Exception {
+    latchkey("logins", "close", option, name, "--dry-run");
+    Launcher.Result closed = latchkey("logins", "close", option, name, "--reason", "none is open");
+    assertThat(closed.status()).as(closed.output()).isZero();
+  }
+
   private static void awaitRecord(OldServer at, String record) {
     Patience.await(TestFleet.PATIENCE, () -> at.heard.contains(record), () -> "no " + record);
   }
@@ -286,8 +353,11 @@ class UpstreamIT {
   }
 
   private TokenReply mint() throws IOException {
-    String key = Files.readString(dir.resolve(job + ".key")).strip();
-    return client.mint(TestFleet.signIn(client, key), router).join();
+    return client.mint(signIn(), router).join();
+  }
+
+  private String signIn() throws IOException {
+    return TestFleet.signIn(client, Files.readString(dir.resolve(job + ".key")).strip());
   }
 
   private static Path file(String yaml) throws IOException {

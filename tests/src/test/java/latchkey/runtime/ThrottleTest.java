@@ -171,6 +171,23 @@ class ThrottleTest {
     assertThat(admitted(crowd)).isEqualTo(2);
   }
 
+  /** As when people sign in through one jump host: 150 wait, and 50 are served each second. */
+  @Test
+  void aSteadyQueueFromOneSenderKeepsItsOrderSoNobodyRunsOutOfPatience() {
+    var throttle = new Throttle(loop, new Throttle.Limits(1, 256, 2, 5000, 3000), () -> 0);
+    var served = new ArrayList<Integer>();
+    for (int number = 0; number < 1000; number++) {
+      int own = number;
+      throttle.enter("host").thenAccept(admitted -> served.add(admitted ? own : -1));
+      if (number >= 150) {
+        loop.skip(20);
+        throttle.leave();
+      }
+    }
+
+    assertThat(served).hasSize(851).doesNotContain(-1).isSorted();
+  }
+
   /** One each millisecond. */
   private List<CompletableFuture<Boolean>> offer(Throttle throttle, int forMs) {
     var turns = new ArrayList<CompletableFuture<Boolean>>();

@@ -24,7 +24,6 @@ import latchkey.model.Device;
 import latchkey.model.Drain;
 import latchkey.model.Edit;
 import latchkey.model.Platform;
-import latchkey.model.Prefix;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Drainage;
 import latchkey.simulation.world.Listing;
@@ -40,6 +39,7 @@ class DrainTest {
   private static final String COMMAND = "show version";
 
   private World world;
+  private Maintenance admin;
   private Client west;
   private Client east;
 
@@ -51,7 +51,7 @@ class DrainTest {
     assertThat(west.revoke(revoked)).isEqualTo(SAVED);
     Shell unspent = west.connect(west.signIn(BACKUP), ROUTER);
 
-    move(WEST, EAST);
+    admin.move(WEST, EAST);
     switchOff(WEST);
 
     assertThat(east.redeem(unspent).isYes()).isTrue();
@@ -63,7 +63,7 @@ class DrainTest {
     assertThat(Listing.tokensOf(BACKUP, east.server())).hasSize(3);
 
     switchOn(WEST);
-    move(WEST, WEST);
+    admin.move(WEST, WEST);
     world.cutOff(WEST);
     world.runFor(ofSeconds(10));
 
@@ -78,9 +78,12 @@ class DrainTest {
     begin(World.threeRegions(seed));
     var signIn = west.signIn(BACKUP);
     List<Shell> spent =
-        addManyDevices().stream().limit(30).map(it -> west.open(west.connect(signIn, it))).toList();
+        admin.addManyDevices().stream()
+            .limit(30)
+            .map(it -> west.open(west.connect(signIn, it)))
+            .toList();
 
-    move(WEST, EAST);
+    admin.move(WEST, EAST);
     switchOff(WEST);
 
     for (Shell shell : spent) {
@@ -96,7 +99,7 @@ class DrainTest {
     Shell expired = west.connect(west.signIn(BACKUP), SWITCH);
     world.runFor(ofSeconds(70));
 
-    move(WEST, EAST);
+    admin.move(WEST, EAST);
     switchOff(WEST);
     world.runFor(ofSeconds(6));
 
@@ -109,14 +112,14 @@ class DrainTest {
     begin(World.threeRegions(seed, Map.of("token_lifetime", "30s")));
     var signIn = west.signIn(BACKUP);
     Shell ownExpired = west.connect(signIn, ROUTER);
-    move(WEST, CENTRAL);
+    admin.move(WEST, CENTRAL);
     Shell spent = west.connect(signIn, ROUTER);
     Shell unspent = west.connect(signIn, SWITCH);
     Shell expired = west.connect(signIn, SWITCH);
-    move(WEST, WEST);
+    admin.move(WEST, WEST);
     assertThat(west.redeem(spent).isYes()).isTrue();
 
-    move(WEST, EAST);
+    admin.move(WEST, EAST);
     switchOff(WEST);
 
     for (Shell shell : List.of(spent, unspent)) {
@@ -133,9 +136,9 @@ class DrainTest {
     Shell early = west.connect(west.signIn(BACKUP), ROUTER);
     Shell late = west.connect(west.signIn(BACKUP), ROUTER);
 
-    move(WEST, EAST);
+    admin.move(WEST, EAST);
     assertThat(west.redeem(early).isYes()).isTrue();
-    move(WEST, WEST);
+    admin.move(WEST, WEST);
 
     for (Shell shell : List.of(early, late)) {
       assertThat(east.redeem(shell).isYes()).isTrue();
@@ -146,7 +149,7 @@ class DrainTest {
   @InWorlds
   void aServerOfADrainedRegionKeepsItsPortsClosedUntilItCanServe(long seed) {
     begin(World.threeRegions(seed, Map.of("snapshot_interval", "1s")));
-    move(WEST, EAST);
+    admin.move(WEST, EAST);
     world.runFor(ofSeconds(3));
     switchOff(WEST);
 
@@ -176,7 +179,7 @@ class DrainTest {
     world.heal();
     world.runFor(ofSeconds(10));
     assertThat(west.run(stolen, COMMAND)).isEqualTo(NO_LOGIN);
-    move(WEST, WEST);
+    admin.move(WEST, WEST);
     assertThat(west.run(stolen, COMMAND)).isEqualTo(REVOKED);
   }
 
@@ -184,13 +187,13 @@ class DrainTest {
   @InWorlds
   void norDoesOneUnderAFormerNameWhileDevicesMove(long seed) {
     begin(World.threeRegions(seed));
-    List<Device> many = addManyDevices();
+    List<Device> many = admin.addManyDevices();
     var thief = west.signIn(BACKUP);
-    assertThat(admin().order(WEST, EAST, false).awaitYes()).isEmpty();
-    world.runUntil(() -> admin().moving().done() > 0);
+    assertThat(admin.desk().order(WEST, EAST, false).awaitYes()).isEmpty();
+    world.runUntil(() -> admin.desk().moving().done() > 0);
     world.cutOff(WEST);
     world.runFor(ofSeconds(10));
-    Drain drain = admin().moving();
+    Drain drain = admin.desk().moving();
     Device old =
         many.stream()
             .filter(it -> drain.stepOf(it.name(), world.layout()) > drain.begun())
@@ -240,7 +243,7 @@ class DrainTest {
 
     world.heal();
     world.runFor(ofSeconds(10));
-    move(WEST, WEST);
+    admin.move(WEST, WEST);
 
     assertThat(open).map(it -> east.run(it, COMMAND)).containsOnly(PERMITTED);
   }
@@ -270,31 +273,31 @@ class DrainTest {
   @InWorlds
   void aDrainWhoseSenderDiesInAStepIsFinishedAsLost(long seed) {
     begin(World.threeRegions(seed));
-    assertThat(admin().order(WEST, EAST, false).awaitYes()).isEmpty();
+    assertThat(admin.desk().order(WEST, EAST, false).awaitYes()).isEmpty();
     world.runUntil(this::isInAStep);
     switchOff(WEST);
     world.runFor(ofSeconds(10));
 
-    assertThat(admin().order(WEST, CENTRAL, true).await()).isEqualTo(CONFLICT);
-    assertThat(admin().order(WEST, EAST, true).awaitYes()).isEmpty();
+    assertThat(admin.desk().order(WEST, CENTRAL, true).await()).isEqualTo(CONFLICT);
+    assertThat(admin.desk().order(WEST, EAST, true).awaitYes()).isEmpty();
 
     world.runFor(ofSeconds(1));
     assertThat(List.of(ROUTER, SWITCH))
         .map(it -> east.logIn(BACKUP, it).run(COMMAND))
         .containsOnly(PERMITTED);
-    assertThat(admin().order(WEST, WEST, false).awaitYes())
+    assertThat(admin.desk().order(WEST, WEST, false).awaitYes())
         .contains("shard 0 of west does not answer");
   }
 
   @InWorlds
   void devicesGoBackToTheirOwnRegionIfTheirHostIsLost(long seed) {
     begin(World.threeRegions(seed));
-    move(WEST, EAST);
-    assertThat(admin().order(EAST, CENTRAL, false).await()).isEqualTo(CONFLICT);
+    admin.move(WEST, EAST);
+    assertThat(admin.desk().order(EAST, CENTRAL, false).await()).isEqualTo(CONFLICT);
     switchOff(EAST);
     world.runFor(ofSeconds(10));
 
-    assertThat(admin().order(EAST, WEST, true).awaitYes()).isEmpty();
+    assertThat(admin.desk().order(EAST, WEST, true).awaitYes()).isEmpty();
 
     world.runFor(ofSeconds(1));
     assertThat(west.logIn(BACKUP, ROUTER).run(COMMAND)).isEqualTo(PERMITTED);
@@ -302,26 +305,9 @@ class DrainTest {
 
   private void begin(World serving) {
     world = serving;
+    admin = new Maintenance(world);
     west = world.region(WEST);
     east = world.region(EAST);
-  }
-
-  private List<Device> addManyDevices() {
-    List<Device> many =
-        IntStream.range(1, 250)
-            .mapToObj(
-                it ->
-                    Population.device(
-                        "edge-" + it, Prefix.parse("10.9.0." + it), WEST, Platform.IOS))
-            .toList();
-    assertThat(west.apply(many.stream().map(Edit.PutDevice::new).toArray(Edit[]::new)))
-        .isEqualTo(SAVED);
-    world.runFor(ofSeconds(2));
-    return many;
-  }
-
-  private Drainage admin() {
-    return new Drainage(world.region(CENTRAL).server());
   }
 
   private boolean isInAStep() {
@@ -329,16 +315,10 @@ class DrainTest {
     return moving != null && moving.begun() > moving.done();
   }
 
-  private void move(Region region, Region to) {
-    assertThat(admin().order(region, to, false).awaitYes()).isEmpty();
-    world.runUntil(() -> admin().moving() == null);
-    world.runFor(ofSeconds(1));
-  }
-
   private void callLostInACut() {
     world.cutOff(WEST);
     world.runFor(ofSeconds(10));
-    assertThat(admin().order(WEST, EAST, true).awaitYes()).isEmpty();
+    assertThat(admin.desk().order(WEST, EAST, true).awaitYes()).isEmpty();
     world.runFor(ofSeconds(1));
   }
 

@@ -119,6 +119,20 @@ class MarksAheadTest {
   }
 
   @Test
+  void aDeviceThatLosesAnotherGroupKeepsItsShells() {
+    Device both = ROUTER.withGroups(List.of("core", "edge"));
+    var grant = new Grant(GRANT.name(), List.of("*"), List.of("core"), GRANT.role());
+    east.apply(new Edit.PutDevice(both), new Edit.PutGrant(grant));
+    world.runFor(ofSeconds(1));
+    Shell kept = west.logIn(MONITOR, both);
+
+    healAfter(() -> east.apply(new Edit.PutDevice(ROUTER.withGroups(List.of("core")))));
+
+    assertThat(kept.run(COMMAND)).isEqualTo(PERMITTED);
+    assertStillBehind();
+  }
+
+  @Test
   void aBoxThatIsRenamedAndThenLockedRunsNothingUnderItsOldName() {
     Shell shell = west.logIn(BACKUP, ROUTER);
     Device renamed = Population.device("renamed", ROUTER.prefix(), WEST, Platform.IOS);

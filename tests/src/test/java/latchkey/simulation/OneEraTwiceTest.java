@@ -3,7 +3,9 @@ package latchkey.simulation;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.LOCKED;
+import static latchkey.simulation.world.Outcome.NO_LEASE;
 import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Population.DEPLOY;
 import static latchkey.simulation.world.Population.SWITCH;
@@ -77,11 +79,7 @@ class OneEraTwiceTest {
   @ParameterizedTest
   @CsvSource({"1, RESTORE", "2, RESTORE", "1, OVERRIDE"})
   void soDoesOneIfTheDataIsFromBeforeTheUpgrade(long seed, Way way) {
-    world = new World(new Scheduler(seed), Settings.parse(Map.of()), new Tally());
-    world.foundAt(Feature.LOGIN_NAMES.level() - 1);
-    world.boot();
-    world.runFor(ofSeconds(10));
-    backUp();
+    beginBeforeTheUpgrade(seed);
     loseAllAndUpgrade(way);
     Shell stolen = logInUnderTheStandingName();
     assertThat(world.region(WEST).revoke(stolen)).isEqualTo(SAVED);
@@ -91,6 +89,41 @@ class OneEraTwiceTest {
     Shell good = logInUnderTheStandingName();
     assertThat(good.run("show version")).isEqualTo(PERMITTED);
     assertThat(stolen.run("show version")).isNotEqualTo(PERMITTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, RESTORE, true", "2, RESTORE, false", "1, OVERRIDE, true", "2, OVERRIDE, false"})
+  void norDoesASignInThatWasRevokedInBetweenMintAgain(long seed, Way way, boolean upgradesAgain) {
+    beginBeforeTheUpgrade(seed);
+    Client west = world.region(WEST);
+    loseAll(Region.ALL, way);
+    west.server().upgrade().awaitYes();
+    world.runFor(ofSeconds(1));
+    var thief = west.signIn(DEPLOY);
+    assertThat(west.revoke(thief.signIn().subject())).isEqualTo(SAVED);
+
+    loseAll(Region.ALL, way);
+    if (upgradesAgain) {
+      west.server().upgrade().awaitYes();
+      world.runFor(ofSeconds(1));
+    }
+
+    assertThat(thief.signIn().epoch()).isGreaterThanOrEqualTo(viewIn(WEST).marks().horizon());
+    assertThat(west.tryMint(thief, SWITCH)).isEqualTo(upgradesAgain ? REVOKED : NO_LEASE);
+    assertThat(west.logIn(DEPLOY, SWITCH).run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void theUpgradeOfARestoredDirectoryEndsNoSignIn(long seed) {
+    beginBeforeTheUpgrade(seed);
+    Client west = world.region(WEST);
+    loseAll(Region.ALL, Way.RESTORE);
+    var signedIn = west.signIn(DEPLOY);
+
+    west.server().upgrade().awaitYes();
+    world.runFor(ofSeconds(1));
+
+    assertThat(west.open(west.connect(signedIn, SWITCH)).run("show version")).isEqualTo(PERMITTED);
   }
 
   @ParameterizedTest
@@ -131,6 +164,14 @@ class OneEraTwiceTest {
   /** Returns as a minute begins. */
   private void begin(long seed) {
     world = World.threeRegions(seed);
+    backUp();
+  }
+
+  private void beginBeforeTheUpgrade(long seed) {
+    world = new World(new Scheduler(seed), Settings.parse(Map.of()), new Tally());
+    world.foundAt(Feature.LOGIN_NAMES.level() - 1);
+    world.boot();
+    world.runFor(ofSeconds(10));
     backUp();
   }
 

@@ -19,6 +19,9 @@ import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** P11: with one link down, two regions serve each other's devices through the third. */
 class OneLinkDownTest {
@@ -169,15 +172,44 @@ class OneLinkDownTest {
     assertThat(world.network().tunnelsOf(ordinary.process())).isPositive();
   }
 
-  /** With round trips of 240 ms, and seven of them to open a tunnel. */
+  @ParameterizedTest
+  @ValueSource(longs = 80)
+  void aServerWithNoTunnelHasTimeToOpenOneBetweenNearerRegions(long roundTripMs) {
+    World world = apart(1, roundTripMs);
+    Shell shell = world.region(WEST).logIn(MONITOR, ROUTER);
+    var crowded = world.region(EAST).server();
+    crowded.kill();
+    crowded.start();
+    world.runUntil(crowded::isReady);
+    crowded.broker().joinACrowd();
+    world.runFor(ofSeconds(80));
+    assertThat(world.network().tunnelsOf(crowded.process())).isZero();
+
+    world.network().cut(EAST.number(), WEST.number());
+
+    assertEastServes(world, shell);
+  }
+
+  @KnownIssue
+  @ParameterizedTest
+  @ValueSource(longs = {140, 240})
+  void andBetweenFarOnes(long roundTripMs) {
+    aServerWithNoTunnelHasTimeToOpenOneBetweenNearerRegions(roundTripMs);
+  }
+
   private static World farApart(long seed) {
+    return apart(seed, 240);
+  }
+
+  /** With seven round trips to open a tunnel. */
+  private static World apart(long seed, long roundTripMs) {
     var world = World.threeRegions(seed);
-    long extraMs = (240 - world.network().wanRoundTripMs()) / 2;
+    long extraMs = (roundTripMs - world.network().wanRoundTripMs()) / 2;
     for (Region from : Region.ALL) {
       from.others()
           .forEach(to -> world.network().setExtraDelay(from.number(), to.number(), extraMs));
     }
-    world.network().setTunnelOpening(7 * 240);
+    world.network().setTunnelOpening(7 * roundTripMs);
     world.runFor(ofSeconds(80));
     return world;
   }

@@ -5,27 +5,45 @@ import static latchkey.simulation.world.Population.BACKUP;
 import static latchkey.simulation.world.Population.SWITCH;
 import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import latchkey.consensus.Done;
+import latchkey.directory.DirectoryClient;
+import latchkey.directory.Footprint;
+import latchkey.directory.ListedServer;
+import latchkey.directory.Proposal;
+import latchkey.model.AccessRequest;
+import latchkey.model.AdminRight;
+import latchkey.model.Conditions;
 import latchkey.model.Device;
+import latchkey.model.Digest;
 import latchkey.model.Edit;
-import latchkey.model.Line;
-import latchkey.model.LoginName;
-import latchkey.model.Mark;
+import latchkey.model.Grant;
+import latchkey.model.LineKind;
+import latchkey.model.OnRequest;
 import latchkey.model.Platform;
+import latchkey.model.PlatformProfile;
+import latchkey.model.Platforms;
 import latchkey.model.Prefix;
+import latchkey.model.Principal;
+import latchkey.model.Settings;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
-import latchkey.model.Target;
-import latchkey.server.SignIns.SignedIn;
+import latchkey.model.Synced;
+import latchkey.model.Upstream;
+import latchkey.simulation.machine.Scheduler;
 import latchkey.simulation.world.Client;
-import latchkey.simulation.world.Desk;
-import latchkey.simulation.world.Habits;
+import latchkey.simulation.world.Drainage;
+import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
-import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
-import latchkey.store.StoreCommand;
-import latchkey.store.shells.Scope;
-import latchkey.store.shells.Seen;
+import latchkey.wire.Level;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -71,49 +89,179 @@ class SampleScenarios {
   }
 
   @Test
-  void aGroupOfDevicesIsLocked() {
-    new Desk(west.server()).mark("id", Mark.Kind.LOCK, new Target.Group(true, "core")).await();
-  }
+  void anEstateHasASyncAnUpstreamAndChangeWindows() {
+    Prefix host = Prefix.parse("192.0.2.7");
+    var upstream =
+        new Upstream(
+            "ise",
+            List.of(new Upstream.Server(host, 49)),
+            Optional.of(SWITCH.sealedSecrets().getFirst()),
+            List.of(host));
+    var sync =
+        new Principal(
+            "sync",
+            Principal.Kind.JOB,
+            List.of(),
+            false,
+            List.of(AdminRight.SYNC),
+            List.of(),
+            List.of("noc"),
+            Optional.empty(),
+            Optional.empty());
+    var synced =
+        new Principal(
+            "carol",
+            Principal.Kind.ENGINEER,
+            List.of("noc"),
+            false,
+            List.of(),
+            List.of(),
+            List.of(),
+            Optional.empty(),
+            Optional.of(new Synced("sync", "7")));
+    var device =
+        new Device(
+            "old",
+            host,
+            Platform.IOS,
+            WEST.label(),
+            List.of(),
+            SWITCH.sealedSecrets(),
+            false,
+            0,
+            false,
+            List.of(),
+            "ise");
+    save(
+        new Edit.PutUpstream(upstream),
+        new Edit.PutDevice(device),
+        new Edit.PutPrincipal(sync),
+        new Edit.PutPrincipal(synced));
+    save(new Edit.RemoveDevice("old"), new Edit.RemoveUpstream("ise"));
 
-  @Test
-  void aClosedLineIsRevoked() {
-    Shell shell = west.logIn(BACKUP, SWITCH);
-    west.closeLineOf(shell);
-    west.revoke(shell);
-    world.runFor(ofSeconds(2));
-    shell.run("show version");
-  }
-
-  @Test
-  void aBoxWithAClosedLineAndNoTimesGetsOwnPorts() {
-    world.history().box(SWITCH).setHabits(new Habits(true, true, false, false, true));
-    west.closeLineOf(west.logIn(BACKUP, SWITCH));
-    west.apply(
-        new Edit.PutDevice(Population.device(SWITCH.name(), SWITCH.prefix(), WEST, Platform.IOS)));
-  }
-
-  @Test
-  void aLinuxPromptStaysOpen() {
-    Device host = Population.device(WEST, Platform.LINUX);
-    west.connect(west.signIn(BACKUP), host).exec();
-  }
-
-  @Test
-  void aLineHasMoreLoginsThanItNames() {
-    SignedIn signedIn = west.signIn(BACKUP);
-    for (int logins = 0; logins < 300; logins++) {
-      west.connect(signedIn, SWITCH).redeem();
+    long nowMs = world.scheduler().wallMs();
+    var window = new Conditions(List.of(host), nowMs, nowMs + 60_000);
+    var offer = new OnRequest(List.of("admin"), List.of("leads"), 60_000);
+    save(grant("offer", window, Optional.of(offer), Optional.empty()));
+    for (AccessRequest.State state : AccessRequest.State.values()) {
+      var request = new AccessRequest("offer", "a fault", 60_000, nowMs, state, "admin");
+      save(grant("asked", window, Optional.empty(), Optional.of(request)));
     }
   }
 
   @Test
-  void aDeviceConfirmsAClose() {
-    west.logIn(BACKUP, SWITCH);
-    var name = new LoginName(BACKUP, 0);
-    Line line =
-        Line.of(SWITCH.name(), SWITCH.platform().lineKind(), "", name, Client.JUMP_HOST, "tty");
-    Seen seen = Seen.everythingBefore(world.scheduler().wallMs()).confirmedByTheDevice();
-    var close = new StoreCommand.Close(line, Scope.LINE, seen);
-    west.server().broker().roster().close(world.layout().homeOf(SWITCH), close);
+  void aLargeChangeNamesItsRecords() {
+    var footprint =
+        new Footprint(Stream.of(Footprint.Kind.values()).map(Footprint.Named::many).toList());
+    var directory = new DirectoryClient(west.server().around());
+    var origin = new Proposal.Origin(Population.adminSignIn(), Digest.of("id"), Digest.of("edits"));
+    directory.propose(
+        new Proposal.Stage(origin.by(), 7, 0, List.of(new Edit.RemoveDevice(SWITCH.name()))),
+        Done.class);
+    world.runFor(ofSeconds(2));
+    directory.save(
+        new Proposal.SwitchOnPlan(
+            west.server().view().index(), new Proposal.SwitchOn(origin, 7, 1), footprint));
+  }
+
+  @Test
+  void aLoginComesOverRadius() {
+    Device junos = Population.device(WEST, Platform.JUNOS);
+    west.connect(west.signIn(BACKUP), junos).login().redeemOverRadiusAt(west.server()).awaitYes();
+  }
+
+  @Test
+  void aServerNamesItsLastRecord() {
+    long nowMs = world.scheduler().wallMs();
+    new DirectoryClient(west.server().around())
+        .enlist(nowMs, Optional.of(new ListedServer.Kept("run", 7, nowMs)));
+  }
+
+  @Test
+  void aCommitThatAskedNoShardRetiresEveryName() {
+    var older = new World(new Scheduler(1), Settings.parse(Map.of()), new Tally());
+    older.foundAt(Level.NEWEST - 1);
+    older.boot();
+    older.runFor(ofSeconds(10));
+    older.region(WEST).server().upgradeTo(Level.NEWEST).awaitYes();
+    older.runFor(ofSeconds(10));
+  }
+
+  @Test
+  void boxesAreRenamedWhileADrainMovesThem() {
+    var signedIn = west.signIn(BACKUP);
+    save(boxes("old-").map(Edit.PutDevice::new).toArray(Edit[]::new));
+    west.revoke(signedIn.signIn().subject());
+    var fresh = west.signIn(BACKUP);
+    var admin = new Drainage(world.region(EAST).server());
+    admin.order(WEST, EAST, false).awaitYes();
+    save(
+        Stream.concat(
+                boxes("old-").map(it -> new Edit.RemoveDevice(it.name())),
+                boxes("new-").map(Edit.PutDevice::new))
+            .toArray(Edit[]::new));
+    boxes("new-").limit(20).forEach(it -> west.redeem(west.connect(fresh, it, "tty0")));
+  }
+
+  @Test
+  void tokensMoveToAnotherRegionsSecondShard() {
+    World sharded =
+        LongStream.range(1, 20)
+            .mapToObj(World::threeRegions)
+            .filter(it -> it.layout().shardsIn(EAST.number()) > 1)
+            .findFirst()
+            .orElseThrow();
+    Client home = sharded.region(WEST);
+    var signedIn = home.signIn(BACKUP);
+    home.apply(boxes("edge-").limit(10).map(Edit.PutDevice::new).toArray(Edit[]::new));
+    boxes("edge-").limit(10).forEach(it -> home.connect(signedIn, it));
+    new Drainage(home.server()).order(WEST, EAST, false).awaitYes();
+    sharded.runFor(ofSeconds(10));
+  }
+
+  @Test
+  void aPrincipalIsAddedWhereNamesMayCollide() {
+    var terse = new Platform("terse", LineKind.SHARED, false, false, 16, Platform.EOS.spelling());
+    PlatformProfile eos = Platforms.SHIPPED.get("eos");
+    var profile =
+        new PlatformProfile(
+            terse,
+            "Terse",
+            eos.known(),
+            "",
+            eos.wording(),
+            eos.grammar(),
+            eos.replies(),
+            false,
+            false,
+            0);
+    save(new Edit.PutPlatform(profile), new Edit.PutDevice(Population.device(WEST, terse)));
+    save(new Edit.PutPrincipal(new Principal("late", Principal.Kind.JOB, List.of(), false)));
+  }
+
+  private static Stream<Device> boxes(String prefix) {
+    return IntStream.range(1, 250)
+        .mapToObj(
+            it -> Population.device(prefix + it, Prefix.parse("10.9.0." + it), WEST, Platform.IOS));
+  }
+
+  private static Edit grant(
+      String name, Conditions window, Optional<OnRequest> offer, Optional<AccessRequest> request) {
+    return new Edit.PutGrant(
+        new Grant(
+            name,
+            List.of(),
+            List.of(),
+            Population.GRANT.role(),
+            List.of(BACKUP),
+            List.of(SWITCH.name()),
+            List.of("core"),
+            window,
+            offer,
+            request));
+  }
+
+  private void save(Edit... edits) {
+    assertThat(west.apply(edits)).isEqualTo(Outcome.SAVED);
   }
 }

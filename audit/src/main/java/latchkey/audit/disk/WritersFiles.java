@@ -28,6 +28,7 @@ public final class WritersFiles {
   private final Writers writers;
   private final NameSet heard;
   private final NameSet unfinished;
+  private final NameSet withOldFiles;
   private final Path newest;
 
   /** Null while there is no sound file of them. */
@@ -50,6 +51,7 @@ public final class WritersFiles {
     this.writers = writers;
     heard = new NameSet(folder, ".heard-", writers.heard());
     unfinished = new NameSet(folder, ".unfinished-", writers.unfinished());
+    withOldFiles = new NameSet(folder, ".old-files-", writers.withOldFiles());
     newest = folder.resolve(".newest");
   }
 
@@ -74,6 +76,7 @@ public final class WritersFiles {
   public void load(Ranges held) throws IOException {
     heard.load();
     unfinished.load();
+    withOldFiles.load();
     List<Path> remembered = oldMarksIn(Files.createDirectories(memory));
     oldMarks = Stream.concat(oldMarksIn(folder).stream(), remembered.stream()).toList();
 
@@ -100,6 +103,11 @@ public final class WritersFiles {
     }
   }
 
+  /** The part of {@link #save} that every feature level needs. */
+  public void saveWhoHasOldFiles() throws IOException {
+    withOldFiles.save();
+  }
+
   /** The sign of a loss goes only once its effect is saved. */
   public void save() throws IOException {
     int last = turn;
@@ -108,6 +116,7 @@ public final class WritersFiles {
     if (notesFolder.equals(memory)) {
       note(now);
     }
+    saveWhoHasOldFiles();
     heard.save();
     unfinished.save();
     if (!now.equals(savedNewest)) {

@@ -46,6 +46,18 @@ class WritersFilesTest {
   }
 
   @Test
+  void aServerWithOldFilesIsKnownAtTheNextStart() throws IOException {
+    var before = new Writers();
+    before.withOldFiles().add("c");
+    new WritersFiles(folder, memory, before).saveWhoHasOldFiles();
+
+    var after = new Writers();
+    new WritersFiles(folder, memory, after).load(BOTH);
+
+    assertThat(after.withOldFiles()).containsOnly("c");
+  }
+
+  @Test
   void soDoesARecordThatCameAfterTheLastSave() throws IOException {
     Ranges later = Ranges.of("b", "run", 20, 23);
     var killed = new WritersFiles(folder, memory, new Writers());

@@ -9,7 +9,7 @@ import latchkey.wire.Since;
  *
  * @param longestSyncMs of its recent writes to the log, including one that is still going on
  * @param stalledPercent how much of the recent past its process spent unable to run
- * @param stuckMs how long a task has been waiting for its main loop
+ * @param stuckMs how long a task, or a committed entry, has been waiting for its main loop
  * @param roundTripMs the usual one to whichever peer answers it sooner
  * @param able whether it is caught up, takes part in Raft, and is not still ill after handing over
  * @param rested whether it has not lately had to hand over itself

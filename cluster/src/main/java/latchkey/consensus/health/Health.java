@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import latchkey.consensus.MemberStatus;
 import latchkey.consensus.Position;
@@ -47,6 +48,8 @@ public final class Health {
 
     /** How long a task has been waiting for its main loop. */
     long stuckMs();
+
+    long appliedIndex();
 
     /**
      * May fail, and may complete on any thread. For a peer whose release does not know the
@@ -108,8 +111,10 @@ public final class Health {
   private final long longWindowMs;
   private final Vitals vitals;
   private final LeaderWatch leader;
+  private final ApplyLag applyLag = new ApplyLag();
   private final Map<String, Report> reports = new TreeMap<>();
   private final Map<String, RoundTrip> roundTrips = new HashMap<>();
+  private final Map<String, Position> acknowledged = new ConcurrentHashMap<>();
   private final Set<String> unanswered = new HashSet<>();
 
   private long askedAtMs = NEVER;
@@ -122,6 +127,7 @@ public final class Health {
   private long lastRoundTripMs;
   private volatile long usualRoundTripMs;
   private volatile long stuckMs;
+  private volatile long behindMs;
   private volatile @Nullable Ailment worst;
   private volatile long resignedAtMs = NEVER;
 
@@ -168,8 +174,14 @@ public final class Health {
     return now == null ? null : now.toString();
   }
 
-  public void heardLeader(String id, long term) {
+  public void heardLeader(String id, long term, long committedIndex) {
     leader.heard(id, term);
+    applyLag.committed(committedIndex);
+  }
+
+  /** This follower has synced the log up to here. */
+  public void acknowledged(String peer, Position last) {
+    acknowledged.put(peer, last);
   }
 
   /** This peer's connection has closed. If it led, it is asked at once whether it still lives. */
@@ -209,7 +221,7 @@ public final class Health {
     return new Condition(
         vitals.longestSyncMs(nowMs, shortWindowMs),
         vitals.stalledPercent(nowMs, shortWindowMs),
-        stuckMs,
+        Math.max(stuckMs, behindMs),
         usualRoundTripMs,
         member.isAble() && !recovering,
         nowMs - resignedAtMs > REST_MS,
@@ -226,6 +238,7 @@ public final class Health {
     // If it is the leader's work that makes it slow, the lead must not go round and round.
     leader.look(nowMs, nowMs - leadingAtMs > RECOVERY_MS ? lastRoundTripMs : Long.MAX_VALUE);
     stuckMs = member.stuckMs();
+    behindMs = applyLag.ms(member.appliedIndex(), nowMs);
     List<Ailment> ailments = ailments(nowMs);
     boolean calm =
         ailments.isEmpty()
@@ -240,7 +253,7 @@ public final class Health {
     long gapMs =
         term <= resignedTerm
             ? leader.doubtedTerm() == 0 ? FOLLOWERS_QUESTION_MS : URGENT_QUESTION_MS
-            : calm ? ROUTINE_QUESTION_MS : URGENT_QUESTION_MS;
+            : calm && behindMs < electionMs ? ROUTINE_QUESTION_MS : URGENT_QUESTION_MS;
     if (nowMs - askedAtMs >= gapMs) {
       askPeers(nowMs);
     }
@@ -309,7 +322,13 @@ public final class Health {
     long term = member.leadingTerm();
     long nowMs = loop.monotonicMs();
     if (term > resignedTerm) {
-      handOverIfBetter(term, ailments(nowMs), nowMs);
+      if (wouldAnswerSooner(term, latest)) {
+        resign(term, latest.peer(), "it has yet to apply what was committed before its election");
+        // Raft refuses a transfer until then.
+        member.urgeToStand(latest.peer(), term);
+      } else {
+        handOverIfBetter(term, ailments(nowMs), nowMs);
+      }
     } else if (nowMs - latest.askedAtMs() < electionMs / 2) {
       deposeIfBothDoubt(latest.peer(), latest.condition());
     }
@@ -348,7 +367,7 @@ public final class Health {
    */
   private void handOverIfBetter(long term, List<Ailment> ailments, long nowMs) {
     // Elected again while still ill, this member has seen that the others cannot do without it.
-    if (ailments.isEmpty() || (recovering && nowMs - resignedAtMs < 10 * electionMs)) {
+    if (ailments.isEmpty() || (recovering && hasJustResigned())) {
       return;
     }
     if (reports.size() < peers.size()
@@ -366,17 +385,40 @@ public final class Health {
           && reports.values().stream()
               .allMatch(
                   report -> report.askedAtMs() > sinceMs && ailment.spares(report.condition()))) {
-        resignedTerm = term;
-        resignedAtMs = nowMs;
-        ailingAtMs = nowMs;
-        recovering = true;
-        member.resign(term, best.peer());
-        // A transfer can be refused or stall. One that has worked makes this a word of an old term.
-        loop.schedule(electionMs / 4, () -> member.urgeToStand(best.peer(), term));
-        LOG.warn("{} hands the lead to {}, because {}", self, best.peer(), ailment);
+        resign(term, best.peer(), ailment.toString());
         return;
       }
     }
+  }
+
+  /**
+   * Raft elects by the log alone, and its winner answers nothing until it has applied all of that.
+   * One follower that has the whole log is enough here, since this member still syncs in time.
+   */
+  private boolean wouldAnswerSooner(long term, Report follower) {
+    Condition condition = follower.condition();
+    return behindMs >= electionMs
+        && !hasJustResigned()
+        && acknowledged.getOrDefault(follower.peer(), Position.START).term() == term
+        && condition.able()
+        && condition.longestSyncMs() < overdueMs
+        && condition.stalledPercent() < STARVED_PERCENT
+        && new Ailment(Kind.STUCK, behindMs).spares(condition);
+  }
+
+  private boolean hasJustResigned() {
+    return loop.monotonicMs() - resignedAtMs < 10 * electionMs;
+  }
+
+  private void resign(long term, String successor, String because) {
+    resignedTerm = term;
+    resignedAtMs = loop.monotonicMs();
+    ailingAtMs = resignedAtMs;
+    recovering = true;
+    member.resign(term, successor);
+    // A transfer can be refused or stall. One that has worked makes this a word of an old term.
+    loop.schedule(electionMs / 4, () -> member.urgeToStand(successor, term));
+    LOG.warn("{} hands the lead to {}, because {}", self, successor, because);
   }
 
   /** A busy follower is better than no leader. */

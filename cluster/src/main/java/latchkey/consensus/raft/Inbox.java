@@ -91,7 +91,7 @@ final class Inbox implements Service {
     return switch (message) {
       case AppendEntriesRequest append when contradictsApplied(append) -> refused("diverged");
       case AppendEntriesRequest append -> {
-        health.heardLeader(peer, append.getTerm());
+        health.heardLeader(peer, append.getTerm(), append.getCommittedIndex());
         yield reply(done -> node.handleAppendEntriesRequest(append, done));
       }
       case RequestVoteRequest vote -> completedFuture(vote(node, peer, vote));

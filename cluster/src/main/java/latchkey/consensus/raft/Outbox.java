@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import latchkey.consensus.Position;
 import latchkey.consensus.floor.Floor;
 import latchkey.consensus.health.Health;
 import latchkey.consensus.health.Precedence;
@@ -75,7 +76,9 @@ record Outbox(
         && append.getEntriesCount() > 0
         && reply instanceof AppendEntriesResponse response
         && response.getSuccess()) {
-      trailing.acknowledged(from, Rpc.entry(append, append.getEntriesCount()));
+      Position last = Rpc.entry(append, append.getEntriesCount());
+      trailing.acknowledged(from, last);
+      health.acknowledged(from, last);
     }
     return reply;
   }

@@ -322,6 +322,11 @@ public final class RaftLog implements ReplicatedLog, Closeable {
     }
 
     @Override
+    public long appliedIndex() {
+      return applier.reached().index();
+    }
+
+    @Override
     public CompletableFuture<Condition> ask(String peer, long timeoutMs) {
       // The peer may have gone back to an earlier release since it was last heard.
       int level = Math.min(link.levelOf(peer), Inbox.LEVEL_OF_A_WHOLE_CONDITION);

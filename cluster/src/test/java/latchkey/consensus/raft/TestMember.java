@@ -82,6 +82,11 @@ final class TestMember implements ReplicatedLog.Listener {
     return CompletableFuture.supplyAsync(log::leader, loop).join();
   }
 
+  /** It applies nothing until then, and still takes part in Raft. */
+  void holdLoopUntil(CompletableFuture<?> thaw) {
+    loop.execute(thaw::join);
+  }
+
   void crash() {
     log.abandon();
   }

@@ -17,7 +17,9 @@ import latchkey.drill.workload.Workload;
 /** What comes before time zero: the sign-ins, then the standing marks. */
 final class Preparation {
   private static final long ENGINEER_TIME_US = 10 * SECOND;
-  private static final int MOST_REFUSALS = 10;
+
+  /** A second apart. Large batches take turns, and a million marks take 40 s. */
+  private static final int MOST_REFUSALS = 60;
 
   private final Stage stage;
   private final Admin admin;

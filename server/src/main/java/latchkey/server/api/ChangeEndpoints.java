@@ -57,6 +57,7 @@ import latchkey.server.api.http.StreamedJson;
  */
 final class ChangeEndpoints implements AutoCloseable {
   private static final int ADMINS_MARKS_BYTES = 8 << 20;
+  private static final int BULK_MARKS_BYTES = 32 << 10;
   private static final int CHANGES_BYTES = 256 << 20;
   private static final long CHANGES_TOKENS = 32_000_000;
   private final Broker broker;
@@ -74,8 +75,7 @@ final class ChangeEndpoints implements AutoCloseable {
     var marks = new MarkCalls(broker, markWorker);
     var requests = new RequestEndpoints(broker, edits);
     return List.of(
-        Endpoint.post(
-            "/v1/marks", this::marksLimit, call -> on(markWorker, () -> marks.mark(call))),
+        Endpoint.post("/v1/marks", this::marksLimit, call -> mark(marks, call)),
         Endpoint.post(
             "/v1/local-marks",
             this::localLocksLimit,
@@ -98,6 +98,13 @@ final class ChangeEndpoints implements AutoCloseable {
         forAnyone("/v1/role-requests", requests::ask),
         forAnyone("/v1/approvals", call -> requests.decide(call, true)),
         forAnyone("/v1/denials", call -> requests.decide(call, false)));
+  }
+
+  private CompletableFuture<Reply> mark(MarkCalls marks, Call call) {
+    Supplier<CompletableFuture<ChangeReply>> work =
+        () -> completedFuture(call).thenComposeAsync(marks::mark, markWorker);
+    return Bodies.replyToChange(
+        call.exceeds(BULK_MARKS_BYTES) ? broker.bulkTurns().inTurn(work) : work.get());
   }
 
   private Endpoint forAnyone(String path, Function<Call, CompletableFuture<ChangeReply>> change) {

@@ -78,7 +78,7 @@ record UpstreamSpecs(DeviceSecrets secrets, int level) {
             .sorted()
             .toList();
     return SecretWarnings.warning(
-            "Devices whose plain login names go to an upstream, with any shell that a token opened under one. Check with 'latchkey logins' that none is open",
+            "Devices whose plain login names go to an upstream only after 'latchkey logins close --device'. First end each shell that a token opened under one, revoked or not",
             names)
         .toList();
   }

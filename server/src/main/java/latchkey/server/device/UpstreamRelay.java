@@ -29,6 +29,8 @@ import latchkey.tacacs.Verbatim;
 record UpstreamRelay(TacacsDevice client, Prefix box, UpstreamServers servers) implements Relay {
   private static final String SILENT =
       "The upstream TACACS+ server did not answer. A token still works.";
+  private static final String RETIRED =
+      "A revoked or ended shell may have this name. Use a token, or ask an admin for: latchkey logins close";
 
   @Override
   public boolean takes(String user) {
@@ -84,7 +86,7 @@ record UpstreamRelay(TacacsDevice client, Prefix box, UpstreamServers servers) i
     var _ = guard().recordLogin(asker, count("login", reason.map(Refusal::code).orElse(NO_ANSWER)));
     return new AuthenticationReply(
         reason.map(Refusal::undecided).orElse(true) ? Status.ERROR : Status.FAIL,
-        reason.map(Refusal::message).orElse(SILENT));
+        reason.map(UpstreamRelay::messageOf).orElse(SILENT));
   }
 
   @Override
@@ -103,7 +105,9 @@ record UpstreamRelay(TacacsDevice client, Prefix box, UpstreamServers servers) i
               }
               Optional<Refusal> reason = reasonOf(failure);
               record(asker, request, reason.map(Refusal::code).orElse(NO_ANSWER));
-              return reason.map(client::refusal).orElseGet(() -> client.refusal(true, SILENT));
+              return client.refusal(
+                  reason.map(Refusal::undecided).orElse(true),
+                  reason.map(UpstreamRelay::messageOf).orElse(SILENT));
             });
   }
 
@@ -147,6 +151,10 @@ record UpstreamRelay(TacacsDevice client, Prefix box, UpstreamServers servers) i
 
   private UpstreamGuard guard() {
     return client.broker.authorizer().upstreamGuard();
+  }
+
+  private static String messageOf(Refusal reason) {
+    return reason == Refusal.BARRED ? RETIRED : reason.message();
   }
 
   private static Optional<Refusal> reasonOf(Throwable failure) {

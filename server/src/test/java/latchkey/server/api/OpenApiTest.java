@@ -13,6 +13,8 @@ import latchkey.api.ChangesRequest;
 import latchkey.api.CloseRequest;
 import latchkey.api.ClusterReply;
 import latchkey.api.DecisionRequest;
+import latchkey.api.DrainReply;
+import latchkey.api.DrainRequest;
 import latchkey.api.EnrolmentRequest;
 import latchkey.api.ExplainReply;
 import latchkey.api.ExplainRequest;
@@ -62,6 +64,8 @@ class OpenApiTest {
         ResealRequest.class,
         SyncRequest.class,
         UpgradeRequest.class,
+        DrainRequest.class,
+        DrainReply.class,
         BackupReply.class,
         ChangeReply.class,
         LocksReply.class,

@@ -76,7 +76,7 @@ class PlatformPlanTest {
                         it.checksAreAdvice(),
                         it.longestUserName(),
                         it.spelling()))
-        .contains(
+        .containsExactlyInAnyOrder(
             "aoscx SHARED false false 32 DOT",
             "asa SHARED false false 64 PLUS",
             "bigip UNASKED false false 31 PLUS",
@@ -86,6 +86,7 @@ class PlatformPlanTest {
             "iosxr SHARED false false 255 PLUS",
             "junos UNASKED false false 255 PLUS",
             "linux SHARED true true 32 DOT",
+            "linux-radius UNASKED false false 32 DOT",
             "nxos SHARED false false 28 PLUS",
             "panos UNASKED false false 31 PLUS",
             "sros SHARED false false 32 PLUS",

@@ -40,6 +40,7 @@ import latchkey.runtime.Patience;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ShelfTest {
@@ -88,16 +89,22 @@ class ShelfTest {
 
   /** A server's open file; and a member's closed file, with a segment that was still growing. */
   @ParameterizedTest
-  @ValueSource(strings = {"audit-of-a-server", "audit-copies"})
-  void everyRecordInTheStoredSamplesIsFound(String kind) throws IOException {
-    Path written = Samples.releasedFolder(4, "audit-of-a-server").resolve("audit.jsonl");
-    for (Path file : Samples.filesIn(Samples.releasedFolder(4, kind))) {
+  @CsvSource({
+    "4, audit-of-a-server, 47",
+    "4, audit-copies, 47",
+    "5, audit-of-a-server, 44",
+    "5, audit-copies, 44"
+  })
+  void everyRecordInTheStoredSamplesIsFound(int level, String kind, int records)
+      throws IOException {
+    Path written = Samples.releasedFolder(level, "audit-of-a-server").resolve("audit.jsonl");
+    for (Path file : Samples.filesIn(Samples.releasedFolder(level, kind))) {
       Files.copy(file, dir.resolve(file.getFileName()));
     }
 
     try (Shelf shelf = start(1 << 20, KEEP_ALL)) {
       assertThat(find(shelf, List.of(), 0, Long.MAX_VALUE, 999))
-          .hasSize(47)
+          .hasSize(records)
           .containsExactlyInAnyOrderElementsOf(Stored.parseAll(Files.readString(written)));
       assertThat(find(shelf, List.of(new Key(EVENT, "mint")), 0, Long.MAX_VALUE, 999)).hasSize(1);
     }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class UnwellLeaderTest {
   private final Map<String, CompletableFuture<Void>> thaws = new ConcurrentHashMap<>();
+  private final CompletableFuture<Void> replayed = new CompletableFuture<>();
   private TestGroup group;
 
   @BeforeEach
@@ -38,6 +39,7 @@ class UnwellLeaderTest {
   @AfterEach
   void stopGroup() throws IOException {
     thaws.values().forEach(thaw -> thaw.complete(null));
+    replayed.complete(null);
     group.close();
   }
 
@@ -74,6 +76,26 @@ class UnwellLeaderTest {
     group.kill(second);
     group.rejoin(third);
 
+    group.assertNothingLost();
+  }
+
+  @Test
+  void aMemberThatIsElectedBeforeItHasAppliedItsLogHandsTheLeadToOneThatHas() throws Exception {
+    String first = group.leader().id;
+    TestMember behind = group.member(TestGroup.others(first).getFirst());
+    TestMember ready = group.member(TestGroup.others(first).getLast());
+    behind.holdLoopUntil(replayed);
+    group.write(100);
+
+    // Only the log of the one that is behind can then win.
+    group.isolate(ready.id);
+    group.write(1);
+    group.kill(first);
+    group.rejoin(ready.id);
+
+    group.write(5);
+    assertThat(group.leader()).isSameAs(ready);
+    replayed.complete(null);
     group.assertNothingLost();
   }
 

@@ -28,6 +28,10 @@ final class Applier {
     return commitIndex;
   }
 
+  long appliedIndex() {
+    return appliedIndex;
+  }
+
   /** Whether the replica has been told that it leads. */
   boolean isLeading() {
     return leading;

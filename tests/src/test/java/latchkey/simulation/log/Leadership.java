@@ -41,6 +41,9 @@ final class Leadership {
       heardAtMs = member.process.monotonicMs();
       if (matched) {
         matchIndex = Math.max(matchIndex, index);
+        if (index >= openingIndex) {
+          member.health.acknowledged(peer, new Position(term, index));
+        }
         commit();
       } else {
         // A member that comes back may have lost what it once acknowledged.

@@ -146,7 +146,7 @@ public final class RaftModel implements ReplicatedLog {
     learn(append.term());
     leader = sender.id;
     leaderHeardAtMs = process.monotonicMs();
-    health.heardLeader(sender.id, append.term());
+    health.heardLeader(sender.id, append.term(), append.commitIndex());
     postponeStanding();
     if (append.snapshot() != null && !disk.holds(append.previous())) {
       syncer.retracting(disk.snapshotIndex());
@@ -356,6 +356,11 @@ public final class RaftModel implements ReplicatedLog {
     @Override
     public long stuckMs() {
       return 0;
+    }
+
+    @Override
+    public long appliedIndex() {
+      return applier.appliedIndex();
     }
 
     @Override

@@ -6,12 +6,17 @@ import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import latchkey.server.Asker;
 import latchkey.server.Logins;
 import latchkey.store.Redemption;
 import latchkey.tacacs.Caller;
 
 /** One request of a box to redeem a token, its copies, and the shells that it may carry. */
 public final class Login {
+  /** A Service-Type attribute (RFC 2865, section 5.6). */
+  private static final byte[] ADMINISTRATIVE_SERVICE = {6, 6, 0, 0, 0, 6};
+
   public final List<Attempt<Redemption>> copies = new ArrayList<>();
   public final List<Shell> shells = new ArrayList<>();
 
@@ -94,6 +99,20 @@ public final class Login {
   }
 
   public Attempt<Redemption> redeemAt(Server server) {
+    return redeemAt(server, UnaryOperator.identity(), Logins.Offer.NOTHING);
+  }
+
+  public Attempt<Redemption> redeemOverRadiusAt(Server server) {
+    return redeemAt(
+        server,
+        it ->
+            Asker.of(
+                it.line().loginName(), it.device(), it.address(), it.user(), it.port(), "", true),
+        (_, _) -> ADMINISTRATIVE_SERVICE);
+  }
+
+  private Attempt<Redemption> redeemAt(
+      Server server, UnaryOperator<Asker> naming, Logins.Offer offer) {
     String token = mint.attempt().value().token().text();
     byte[] sessionId = Long.toString(number).getBytes(UTF_8);
     copies.add(
@@ -101,8 +120,7 @@ public final class Login {
             box,
             source,
             caller,
-            (broker, asker) ->
-                broker.logins().redeem(asker, token, sessionId, Logins.Offer.NOTHING),
+            (broker, asker) -> broker.logins().redeem(naming.apply(asker), token, sessionId, offer),
             redemption -> redemption.refusal().map(Outcome::of).orElse(Outcome.ACCEPTED)));
     return copies.getLast().from(source);
   }

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import latchkey.consensus.MemberStatus;
 import latchkey.consensus.Promise;
@@ -35,6 +37,7 @@ import latchkey.wire.Level;
 
 /** A real directory or store member, on the model of a log. */
 public final class Member extends Node {
+  private final Set<String> uncopied = new TreeSet<>();
   private final ServerMemory servers =
       new ServerMemory() {
         private Map<String, Long> noted = Map.of();
@@ -47,6 +50,11 @@ public final class Member extends Node {
         @Override
         public void note(Map<String, Long> polledAtMs) {
           noted = polledAtMs;
+        }
+
+        @Override
+        public void noteUncopied(String server) {
+          uncopied.add(server);
         }
       };
 
@@ -249,5 +257,10 @@ public final class Member extends Node {
       this.promise = promise;
       return completedFuture(null);
     }
+  }
+
+  /** The servers whose old audit files it would wait for. */
+  public Set<String> uncopiedServers() {
+    return uncopied;
   }
 }

@@ -60,7 +60,7 @@ public abstract sealed class Node permits Member, Server {
   /** Whether it is running, at full speed, and has got through its start. */
   public abstract boolean isReady();
 
-  Surroundings around() {
+  public Surroundings around() {
     return around;
   }
 

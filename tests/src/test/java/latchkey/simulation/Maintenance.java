@@ -1,0 +1,72 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Region.CENTRAL;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import latchkey.model.Device;
+import latchkey.model.Drain;
+import latchkey.model.Edit;
+import latchkey.model.Platform;
+import latchkey.model.Prefix;
+import latchkey.simulation.world.Drainage;
+import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Region;
+import latchkey.simulation.world.World;
+
+/** What the scenarios of drains have an admin do, from the central region. */
+record Maintenance(World world) {
+  Drainage desk() {
+    return new Drainage(world.region(CENTRAL).server());
+  }
+
+  /** Enough for the west's drain to take several steps. */
+  List<Device> addManyDevices() {
+    List<Device> many =
+        IntStream.range(1, 250)
+            .mapToObj(
+                it ->
+                    Population.device(
+                        "edge-" + it, Prefix.parse("10.9.0." + it), WEST, Platform.IOS))
+            .toList();
+    assertThat(
+            world.region(WEST).apply(many.stream().map(Edit.PutDevice::new).toArray(Edit[]::new)))
+        .isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    return many;
+  }
+
+  void move(Region region, Region to) {
+    begin(region, to);
+    finish();
+  }
+
+  void begin(Region region, Region to) {
+    assertThat(desk().order(region, to, false).awaitYes()).isEmpty();
+  }
+
+  /** Moves the west's devices, and cuts a region off while this one is on its way. */
+  void stall(Device device, Region to, Region cut) {
+    begin(WEST, to);
+    world.runUntil(() -> Region.ALL.stream().anyMatch(it -> isUnderWay(device, it)));
+    world.cutOff(cut);
+    world.runFor(ofSeconds(10));
+    assertThat(isUnderWay(device, CENTRAL)).isTrue();
+  }
+
+  void finish() {
+    world.runUntil(() -> desk().moving() == null);
+    world.runFor(ofSeconds(1));
+  }
+
+  private boolean isUnderWay(Device device, Region seenFrom) {
+    Drain drain = new Drainage(world.region(seenFrom).server()).moving();
+    return drain != null
+        && drain.begun() > drain.done()
+        && drain.stepOf(device.name(), world.layout()) == drain.done();
+  }
+}

@@ -1,0 +1,92 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.ALREADY_USED;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.REVOKED;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.DEPLOY;
+import static latchkey.simulation.world.Region.CENTRAL;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import latchkey.model.Device;
+import latchkey.model.Platform;
+import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Region;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+
+/** One of a drain's two regions is cut off while a device is between them. */
+class StalledStepTest {
+  private static final String COMMAND = "show version";
+
+  @InWorlds
+  void theReceiverStandsInForASenderThatIsCutOff(long seed) {
+    logInMeanwhile(seed, Platform.IOS, EAST, WEST, EAST);
+  }
+
+  @InWorlds
+  void soDoesTheThirdRegion(long seed) {
+    logInMeanwhile(seed, Platform.NXOS, EAST, WEST, CENTRAL);
+  }
+
+  @InWorlds
+  void theThirdRegionStandsInForAReceiver(long seed) {
+    logInMeanwhile(seed, Platform.IOS, EAST, EAST, CENTRAL);
+  }
+
+  @InWorlds
+  void andForAHostThatIsCutOffInAnUndrain(long seed) {
+    logInMeanwhile(seed, Platform.IOS, WEST, EAST, CENTRAL);
+  }
+
+  @InWorlds
+  void aLoginUnderThePlainNameDoesNotWaitForTheStepEither(long seed) {
+    var world = World.threeRegions(seed);
+    var admin = new Maintenance(world);
+    Device junos = Population.device(WEST, Platform.JUNOS);
+    Client east = world.region(EAST);
+    admin.stall(junos, EAST, WEST);
+
+    Shell shell = east.open(east.connectByStandIn(east.signIn(BACKUP), junos));
+
+    assertThat(shell.name()).isEqualTo(BACKUP);
+    assertThat(shell.execAt(east.server()).await()).isEqualTo(PERMITTED);
+  }
+
+  private void logInMeanwhile(long seed, Platform platform, Region to, Region cut, Region through) {
+    var world = World.threeRegions(seed);
+    var admin = new Maintenance(world);
+    Device device = Population.device(WEST, platform);
+    Client client = world.region(through);
+    Shell older = client.logIn(BACKUP, device);
+    if (to == WEST) {
+      admin.move(WEST, EAST);
+    }
+    admin.stall(device, to, cut);
+
+    assertThat(client.server().broker().mints().otherRegionOf(device.name())).isPresent();
+    Shell good = client.open(client.connectByStandIn(client.signIn(BACKUP), device));
+    Shell revoked = client.open(client.connectByStandIn(client.signIn(DEPLOY), device));
+    assertThat(client.revoke(revoked)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+    assertThat(revoked.run(COMMAND)).isEqualTo(REVOKED);
+
+    world.heal();
+    admin.finish();
+    world.runFor(ofSeconds(5));
+
+    for (Region region : Region.ALL) {
+      Client side = world.region(region);
+      assertThat(List.of(older, good)).map(it -> side.run(it, COMMAND)).containsOnly(PERMITTED);
+      assertThat(side.run(revoked, COMMAND)).isEqualTo(REVOKED);
+      assertThat(side.redeem(side.reuse(good))).isEqualTo(ALREADY_USED);
+    }
+  }
+}
