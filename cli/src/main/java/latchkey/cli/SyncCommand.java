@@ -48,13 +48,10 @@ final class SyncCommand {
 
     private SyncRequest request(LdapSyncFile file, String id) {
       try {
+        LdapPeople.Found found = LdapPeople.read(file);
+        found.warnings().forEach(it -> change.warn("Warning: " + Terminal.oneLine(it)));
         return new SyncRequest(
-            id,
-            dryRun,
-            file.job(),
-            file.issuer().orElse(null),
-            LdapPeople.read(file),
-            confirmRemovals);
+            id, dryRun, file.job(), file.issuer().orElse(null), found.people(), confirmRemovals);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

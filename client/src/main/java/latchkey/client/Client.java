@@ -1,6 +1,7 @@
 package latchkey.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.delayedExecutor;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -90,6 +91,9 @@ public final class Client {
   /** How long a search may wait for the records of a server or a member that has just died. */
   private static final Duration SEARCH_WAITS = Duration.ofSeconds(15);
 
+  /** A server may wait for the provider's discovery document, its token and its keys in turn. */
+  private static final Duration PROVIDER_WAITS = Duration.ofSeconds(30);
+
   private final Transport transport;
   private final List<URI> servers;
   private final Duration timeout;
@@ -157,14 +161,27 @@ public final class Client {
 
   public CompletableFuture<Sso.AttemptReply> beginSso(String redirectUri) {
     return call(
-        post("/v1/sso/attempts", null, new Sso.AttemptRequest(redirectUri)),
+        toTheProvider("/v1/sso/attempts", new Sso.AttemptRequest(redirectUri)),
         Sso.AttemptReply.class);
   }
 
+  /** A server that failed may have spent the code, so the next one's refusal says nothing. */
   public CompletableFuture<Sso.ProofReply> proveSso(String attempt, String response) {
-    return call(
-        post("/v1/sso/proofs", null, new Sso.ProofRequest(attempt, response)),
-        Sso.ProofReply.class);
+    Request request = toTheProvider("/v1/sso/proofs", new Sso.ProofRequest(attempt, response));
+    var doubt = new AtomicReference<RuntimeException>();
+    Consumer<RuntimeException> noteDoubt =
+        failure -> {
+          if (failure instanceof ProblemException told
+              && told.problem().code().equals("no_provider")) {
+            doubt.compareAndSet(null, failure);
+          }
+        };
+    return rounds(inTurn(request), Sso.ProofReply.class, noteDoubt, timeout.toMillis())
+        .exceptionallyCompose(failure -> failedFuture(requireNonNullElse(doubt.get(), failure)));
+  }
+
+  private Request toTheProvider(String path, Object body) {
+    return new Request(path, null, Json.write(body), timeout.plus(PROVIDER_WAITS));
   }
 
   public CompletableFuture<TokenReply> mint(String credential, String device) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import latchkey.model.Names;
 
 /**
@@ -44,9 +45,10 @@ public record LdapSyncFile(
         .entries()
         .forEach(
             (name, dns) ->
-                groups.put(
+                groups.merge(
                     dns.checked(() -> Names.label("group", name)),
-                    dns.items().stream().map(Yaml::text).toList()));
+                    dns.items().stream().map(Yaml::text).toList(),
+                    (some, more) -> Stream.concat(some.stream(), more.stream()).toList()));
     if (groups.isEmpty()) {
       throw yaml.get("groups").error("name at least one group");
     }

@@ -46,6 +46,10 @@ final class TopologyReader {
     }
     // These paths are on each server's machine, so a relative one stays relative.
     var options = ServerOptions.in(root, path -> path.as(Path::of));
+    options
+        .oidc()
+        .ifPresent(
+            it -> OidcSection.requireSecondFactor(root.get("server_options").get("oidc"), it));
     return new Topology(layout, regions, SettingsText.in(root), options);
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,24 @@ class TopologyTest {
 
     assertThat(topology.settings()).isEmpty();
     assertThat(topology.serverOptions()).isEqualTo(ServerOptions.DEFAULT);
+  }
+
+  @Test
+  void singleSignOnNeedsASecondFactorOrTheOperatorsWord() throws IOException {
+    String text =
+        Files.readString(EXAMPLE)
+            .replace(
+                "proxy_senders",
+                "oidc: {MORE issuer: 'https://sso', client_id: lk}\n  proxy_senders");
+    Path file = Files.writeString(dir.resolve("t.yaml"), text.replace("MORE", ""));
+    assertThatThrownBy(() -> Topology.read(file)).hasMessageContaining("second factor");
+    for (String more : List.of("require_amr: [mfa],", "provider_requires_second_factor: true,")) {
+      assertThat(
+              Topology.read(Files.writeString(file, text.replace("MORE", more)))
+                  .serverOptions()
+                  .oidc())
+          .isPresent();
+    }
   }
 
   @Test

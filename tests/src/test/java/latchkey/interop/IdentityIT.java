@@ -80,6 +80,7 @@ class IdentityIT {
       onlyAKnownSubjectWithASecondFactorSignsOn();
       oneProofSignsInOnceAcrossThreeRegions();
       outagesAndPartialResultsRemoveNobody(alice);
+      oddEntriesKeepNoLeaverIn();
 
       try (var ldap = slapd.asRoot()) {
         ldap.modify(
@@ -96,7 +97,7 @@ class IdentityIT {
                 false,
                 JOB,
                 provider.issuer(),
-                LdapPeople.read(LdapSyncFile.read(dir.resolve("sync.yaml"))),
+                LdapPeople.read(LdapSyncFile.read(dir.resolve("sync.yaml"))).people(),
                 null);
         ldap.delete(person("alice"));
         assertThat(sync(0, "--dry-run"))
@@ -304,11 +305,34 @@ class IdentityIT {
       assertThat(sync(1)).containsPattern("(?i)certif|signature|trust");
     }
     for (String url : slapd.misnamed) {
-      syncFrom(url, certificates.ca());
-      assertThat(sync(1)).containsPattern("(?i)hostname verif");
+      for (String host : List.of("localhost", "127.0.0.1")) {
+        syncFrom(url.replace("localhost", host), certificates.ca());
+        assertThat(sync(1)).containsPattern("(?i)hostname verif");
+      }
     }
     syncFrom(slapd.urls().getLast(), certificates.ca());
     assertThat(sync(0)).contains("0 added, 0 changed, 0 removed, " + (CROWD + 2) + " unchanged");
+  }
+
+  private void oddEntriesKeepNoLeaverIn() throws Exception {
+    Path file = dir.resolve("odd.yaml");
+    Files.writeString(
+        file,
+        Files.readString(dir.resolve("sync.yaml"))
+            .replace("people: {", "people: {id: employeeNumber, filter: \"(&\\n (uid=*)\\n)\\n\", ")
+            .replaceFirst("groups: .*", "groups: {noc: ['%s'], NOC: []}".formatted(group("odd"))));
+    try (var ldap = slapd.asRoot()) {
+      ldap.add(
+          "dn: cn=Ren\u00e9e," + Slapd.BASE,
+          "objectClass: inetOrgPerson",
+          "uid: renee",
+          "sn: R",
+          "employeeNumber: 7");
+      addGroup(ldap, "odd", List.of("cn=Rene\u0301e," + Slapd.BASE, person("bob")));
+    }
+    LdapPeople.Found found = LdapPeople.read(LdapSyncFile.read(file));
+    assertThat(found.people()).extracting(SyncRequest.Person::name).containsExactly("renee");
+    assertThat(found.warnings()).singleElement().asString().contains("uid=bob", "employeeNumber");
   }
 
   private Sso.AttemptReply begin() {

@@ -1,5 +1,6 @@
 package latchkey.cli.ldap;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.unboundid.ldap.sdk.Attribute;
@@ -19,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import latchkey.api.SyncRequest;
@@ -26,6 +28,9 @@ import latchkey.config.LdapSyncFile;
 
 /** Reads the enabled people who are in any of the listed groups, nested ones included. */
 public final class LdapPeople {
+  /** The people in order of id, and a warning for each entry that is odd. */
+  public record Found(List<SyncRequest.Person> people, List<String> warnings) {}
+
   private static final int MOST_READS = 4;
 
   /** Active Directory follows nested groups by this rule, and pages the result. */
@@ -37,6 +42,7 @@ public final class LdapPeople {
   private final LdapSession session;
   private final Map<DN, Entry> people = new HashMap<>();
   private final Map<String, List<DN>> byUid = new HashMap<>();
+  private final Set<String> warnings = new TreeSet<>();
 
   private LdapPeople(LdapSyncFile file, LdapSession session) {
     this.file = file;
@@ -44,14 +50,14 @@ public final class LdapPeople {
   }
 
   /**
-   * All of them in order of id, or an exception. A search is no snapshot, and misses a person who
-   * is moved meanwhile, so it reads until two results agree.
+   * All of them, or an exception. A search is no snapshot, and misses a person who is moved
+   * meanwhile, so it reads until two results agree.
    */
-  public static List<SyncRequest.Person> read(LdapSyncFile file) throws IOException {
+  public static Found read(LdapSyncFile file) throws IOException {
     try (var session = new LdapSession(file)) {
-      List<SyncRequest.Person> last = new LdapPeople(file, session).readOnce();
+      Found last = new LdapPeople(file, session).readOnce();
       for (int reads = 1; reads < MOST_READS; reads++) {
-        List<SyncRequest.Person> next = new LdapPeople(file, session).readOnce();
+        Found next = new LdapPeople(file, session).readOnce();
         if (next.equals(last)) {
           return next;
         }
@@ -71,11 +77,12 @@ public final class LdapPeople {
     }
   }
 
-  private List<SyncRequest.Person> readOnce() throws LDAPException {
+  private Found readOnce() throws LDAPException {
     var entries = new ArrayList<Entry>();
     session.search(
         file.base(),
-        Filter.create(file.filter()),
+        // A value has no bare parenthesis (RFC 4515), so this white space is between two parts.
+        Filter.create(file.filter().strip().replaceAll("\\s+(?=\\()|(?<=\\))\\s+", "")),
         entries::add,
         Stream.concat(Stream.of("uid"), Stream.of(PersonEntry.attributesFor(file)))
             .distinct()
@@ -93,13 +100,37 @@ public final class LdapPeople {
             .forEach(it -> groups.computeIfAbsent(it, _ -> new TreeSet<>()).add(group.getKey()));
       }
     }
+    List<SyncRequest.Person> found = enabledAmong(groups);
+    return new Found(found, List.copyOf(warnings));
+  }
+
+  /** An odd entry must not keep the leavers in. If all are odd, the fault is not theirs. */
+  private List<SyncRequest.Person> enabledAmong(Map<DN, Set<String>> groups) throws LDAPException {
+    groups.keySet().retainAll(people.keySet());
     var found = new ArrayList<SyncRequest.Person>();
+    var firstWithId = new HashMap<String, DN>();
+    int odd = 0;
     Instant now = Instant.now();
-    for (Entry entry : people.values()) {
-      var person = new PersonEntry(entry, file);
-      Set<String> own = groups.get(entry.getParsedDN());
-      if (own != null && person.isEnabled(now)) {
-        found.add(person.in(List.copyOf(own)));
+    for (Map.Entry<DN, Set<String>> member : new TreeMap<>(groups).entrySet()) {
+      DN dn = member.getKey();
+      var entry = new PersonEntry(requireNonNull(people.get(dn)), file);
+      try {
+        if (entry.isEnabled(now)) {
+          SyncRequest.Person person = entry.in(List.copyOf(member.getValue()));
+          found.add(person);
+          DN other = firstWithId.putIfAbsent(person.id(), dn);
+          if (other != null) {
+            warnings.add("%s and %s have the same %s.".formatted(other, dn, file.idAttribute()));
+          }
+          if (person.name() == null) {
+            warnings.add("%s has no single %s.".formatted(dn, file.nameAttribute()));
+          }
+        }
+      } catch (LDAPException e) {
+        if (++odd == groups.size()) {
+          throw e;
+        }
+        warnings.add(e.getMessage() + ", so it counts as not enabled.");
       }
     }
     found.sort(Comparator.comparing(SyncRequest.Person::id));
@@ -127,7 +158,7 @@ public final class LdapPeople {
     }
     var unread = new ArrayDeque<>(List.of(group));
     while (!unread.isEmpty()) {
-      for (DN member : directMembersOf(unread.remove())) {
+      for (DN member : listedBy(unread.remove(), group)) {
         if (members.add(member) && !people.containsKey(member)) {
           unread.add(member);
         }
@@ -136,16 +167,34 @@ public final class LdapPeople {
     return members;
   }
 
-  private List<DN> directMembersOf(DN group) throws LDAPException {
-    Entry entry = session.read(group.toString(), MEMBERS);
-    var members = new ArrayList<DN>();
-    if (entry == null) {
-      return members;
+  /** A placeholder such as {@code cn=nobody} is in no tree, and gets only a default referral. */
+  private List<DN> listedBy(DN member, DN group) throws LDAPException {
+    Entry entry;
+    try {
+      entry = session.read(member.toString(), MEMBERS);
+    } catch (LDAPException e) {
+      if (e.getResultCode().equals(ResultCode.REFERRAL) && session.isOutsideItsTrees(member)) {
+        warnings.add("%s, a member of %s, is outside this directory.".formatted(member, group));
+        return List.of();
+      }
+      throw new LDAPException(
+          e.getResultCode(), "%s, a member of %s: %s".formatted(member, group, e.getMessage()));
     }
+    if (entry == null) {
+      return List.of();
+    }
+    // The directory knows which spellings are one name (RFC 4518), and answers with the entry's
+    // own.
+    DN own = entry.getParsedDN();
+    return !member.equals(group) && people.containsKey(own) ? List.of(own) : directMembersOf(entry);
+  }
+
+  private List<DN> directMembersOf(Entry entry) throws LDAPException {
+    var members = new ArrayList<DN>();
     if (entry.getAttributes().stream().anyMatch(Attribute::hasOptions)) {
       throw new LDAPException(
           ResultCode.SIZE_LIMIT_EXCEEDED,
-          "it gives only some members of " + group + ". Is its kind active_directory?");
+          "it gives only some members of " + entry.getDN() + ". Is its kind active_directory?");
     }
     for (String dn : valuesOf(entry, "member")) {
       members.add(new DN(dn));

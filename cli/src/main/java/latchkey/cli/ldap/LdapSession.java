@@ -2,6 +2,7 @@ package latchkey.cli.ldap;
 
 import static java.util.Objects.requireNonNull;
 
+import com.unboundid.ldap.sdk.DN;
 import com.unboundid.ldap.sdk.Entry;
 import com.unboundid.ldap.sdk.ExtendedResult;
 import com.unboundid.ldap.sdk.Filter;
@@ -16,7 +17,13 @@ import com.unboundid.ldap.sdk.SearchScope;
 import com.unboundid.ldap.sdk.controls.SimplePagedResultsControl;
 import com.unboundid.ldap.sdk.extensions.StartTLSExtendedRequest;
 import com.unboundid.util.ssl.HostNameSSLSocketVerifier;
+import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.util.Collection;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import javax.net.SocketFactory;
@@ -30,6 +37,10 @@ import org.jspecify.annotations.Nullable;
 final class LdapSession implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MS = 10_000;
   private static final int ANSWER_TIMEOUT_MS = 60_000;
+  private static final String TREES = "namingContexts";
+
+  /** The tag of an alternative name, by RFC 5280 §4.2.1.6. */
+  private static final int IP_ADDRESS = 7;
 
   /** OpenLDAP's usual limit, and half of Active Directory's. */
   private static final int PAGE_SIZE = 500;
@@ -63,10 +74,30 @@ final class LdapSession implements AutoCloseable {
           throw new LDAPException(result);
         }
       }
+      checkLoopback(file.url().getHost());
       connection.bind(file.bindDn(), password);
-    } catch (LDAPException e) {
+    } catch (LDAPException | IOException e) {
       connection.close();
       throw e;
+    }
+  }
+
+  /** The library takes any certificate from a loopback address, where any user may listen. */
+  private void checkLoopback(String host) throws IOException {
+    InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
+    if (address == null || !address.isLoopbackAddress()) {
+      return;
+    }
+    var shown =
+        (X509Certificate) requireNonNull(connection.getSSLSession()).getPeerCertificates()[0];
+    try {
+      Collection<List<?>> names = shown.getSubjectAlternativeNames();
+      if (names == null || !names.contains(List.of(IP_ADDRESS, address.getHostAddress()))) {
+        throw new IOException(
+            "hostname verification failed: the directory's certificate is not for " + host);
+      }
+    } catch (CertificateParsingException e) {
+      throw new IOException("cannot read the directory's certificate", e);
     }
   }
 
@@ -96,6 +127,21 @@ final class LdapSession implements AutoCloseable {
   /** Null if there is no such entry. */
   @Nullable Entry read(String dn, String... attributes) throws LDAPException {
     return connection.getEntry(dn, attributes);
+  }
+
+  /** False if it does not tell its naming contexts. */
+  boolean isOutsideItsTrees(DN dn) throws LDAPException {
+    Entry root = read("", TREES);
+    String[] trees = root == null ? null : root.getAttributeValues(TREES);
+    if (trees == null) {
+      return false;
+    }
+    for (String tree : trees) {
+      if (dn.isDescendantOf(tree, true)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Override

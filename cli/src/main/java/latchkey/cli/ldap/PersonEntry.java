@@ -1,7 +1,6 @@
 package latchkey.cli.ldap;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.unboundid.ldap.sdk.Attribute;
 import com.unboundid.ldap.sdk.Entry;
@@ -16,6 +15,7 @@ import java.util.stream.Stream;
 import latchkey.api.SyncRequest;
 import latchkey.config.LdapSyncFile;
 import latchkey.model.Names;
+import latchkey.model.SsoIdentity;
 import org.jspecify.annotations.Nullable;
 
 /** What a person's entry says, in either kind of directory. */
@@ -27,11 +27,6 @@ record PersonEntry(Entry entry, LdapSyncFile file) {
   private static final String ENDS = "pwdEndTime";
   private static final String INACTIVE = "nsAccountLock";
   private static final int DISABLED = 2;
-
-  /**
-   * An admin's lock in OpenLDAP. Any other time is from wrong passwords, which anybody can type.
-   */
-  private static final String FOR_GOOD = "000001010000Z";
 
   /** {@code accountExpires} counts tenths of microseconds from here. */
   private static final Instant WINDOWS_EPOCH = Instant.parse("1601-01-01T00:00:00Z");
@@ -54,41 +49,58 @@ record PersonEntry(Entry entry, LdapSyncFile file) {
         .toArray(String[]::new);
   }
 
+  /** Throws if the entry does not show that. */
   boolean isEnabled(Instant now) throws LDAPException {
     if (!file.isActiveDirectory()) {
-      return !entry.hasAttributeValue(LOCKED_AT, FOR_GOOD)
+      // An admin locks with the time zero. A real one is from wrong passwords, which anybody can
+      // type.
+      return timeOf(LOCKED_AT, Instant.MAX).isAfter(Instant.EPOCH)
           && !entry.hasAttributeValue(INACTIVE, "true")
           && !timeOf(STARTS, Instant.MIN).isAfter(now)
           && timeOf(ENDS, Instant.MAX).isAfter(now);
     }
-    Long flags = entry.getAttributeValueAsLong(FLAGS);
-    if (flags == null) {
-      throw lacks(FLAGS);
-    }
-    long expires = requireNonNullElse(entry.getAttributeValueAsLong(EXPIRES), 0L);
+    long flags = numberOf(FLAGS);
+    long expires = numberOf(EXPIRES);
     return (flags & DISABLED) == 0
-        && (expires == 0 || WINDOWS_EPOCH.plusSeconds(expires / TICKS_PER_S).isAfter(now));
+        && (expires == 0
+            || expires == -1
+            || WINDOWS_EPOCH.plusSeconds(expires / TICKS_PER_S).isAfter(now));
   }
 
+  /** Throws if the entry has no id. */
   SyncRequest.Person in(List<String> groups) throws LDAPException {
     String id = valueOf(file.idAttribute());
-    if (id == null) {
+    if (id == null || !SsoIdentity.fits(id)) {
       throw lacks(file.idAttribute());
     }
     return new SyncRequest.Person(
-        id,
-        valueOf(file.nameAttribute()),
-        groups,
-        file.issuer().isPresent() ? valueOf(file.subjectAttribute()) : null);
+        id, name(), groups, file.issuer().isPresent() ? valueOf(file.subjectAttribute()) : null);
   }
 
-  /** The library cannot read the year 0, which admins write for "long ago". */
-  private Instant timeOf(String attribute, Instant ifNone) {
-    if (!entry.hasAttribute(attribute)) {
-      return ifNone;
+  /** Of several, the one that the entry is named by. */
+  private @Nullable String name() throws LDAPException {
+    String only = valueOf(file.nameAttribute());
+    return only != null
+        ? only
+        : Stream.ofNullable(entry.getRDN())
+            .flatMap(it -> Stream.of(it.getAttributes()))
+            .filter(it -> it.getName().equalsIgnoreCase(file.nameAttribute()))
+            .map(Attribute::getValue)
+            .findFirst()
+            .orElse(null);
+  }
+
+  private long numberOf(String attribute) throws LDAPException {
+    Long number = entry.getAttributeValueAsLong(attribute);
+    if (number == null) {
+      throw lacks(attribute);
     }
-    var time = entry.getAttributeValueAsDate(attribute);
-    return time == null ? Instant.MIN : time.toInstant();
+    return number;
+  }
+
+  private Instant timeOf(String attribute, Instant ifNone) throws LDAPException {
+    String text = entry.getAttributeValue(attribute);
+    return text == null ? ifNone : GeneralizedTime.parse(text).orElseThrow(() -> lacks(attribute));
   }
 
   /** Null unless there is exactly one, since values have no order. */
@@ -113,6 +125,6 @@ record PersonEntry(Entry entry, LdapSyncFile file) {
   private LDAPException lacks(String attribute) {
     return new LDAPException(
         ResultCode.NO_SUCH_ATTRIBUTE,
-        entry.getDN() + " has no single " + attribute + " that bind_dn may read");
+        entry.getDN() + " has no single, valid " + attribute + " that bind_dn may read");
   }
 }

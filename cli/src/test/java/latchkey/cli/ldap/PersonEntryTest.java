@@ -43,6 +43,12 @@ class PersonEntryTest {
   @CsvSource({
     "pwdAccountLockedTime,000001010000Z,false",
     "pwdAccountLockedTime,20260101000000Z,true",
+    "pwdAccountLockedTime,00000101000000Z,false",
+    "pwdAccountLockedTime,0000010100.0Z,false",
+    "pwdAccountLockedTime,19700101000000Z,false",
+    "pwdEndTime,'20260601000000,5Z',true",
+    "pwdEndTime,2026060100.5Z,true",
+    "pwdEndTime,2026053123-02,true",
     "nsAccountLock,TRUE,false",
     "pwdEndTime,20260531235959Z,false",
     "pwdEndTime,202606010100+0200,false",
@@ -61,6 +67,7 @@ class PersonEntryTest {
   @ParameterizedTest
   @CsvSource({
     "512,0,true",
+    "512,-1,true",
     "514,0,false",
     "66048,9223372036854775807,true",
     "512,116444736010000000,true",
@@ -80,9 +87,24 @@ class PersonEntryTest {
   }
 
   @Test
-  void aHiddenIdOrStateIsAnErrorAndNoLeaver() {
+  void aHiddenIdOrStateIsNeverGuessed() {
     assertThatThrownBy(() -> person.isEnabled(Instant.EPOCH))
         .hasMessageContaining("userAccountControl");
+    entry.addAttribute("userAccountControl", "512");
+    assertThatThrownBy(() -> person.isEnabled(Instant.EPOCH))
+        .hasMessageContaining("accountExpires");
+    entry.addAttribute("pwdStartTime", "tomorrow");
+    assertThatThrownBy(() -> new PersonEntry(entry, file(false)).isEnabled(Instant.EPOCH))
+        .hasMessageContaining("pwdStartTime");
     assertThatThrownBy(() -> person.in(List.of())).hasMessageContaining("objectGUID");
+  }
+
+  @Test
+  void ofSeveralNamesTheOneInTheDnCounts() throws LDAPException {
+    entry.addAttribute("objectGUID", "1");
+    entry.addAttribute("sAMAccountName", "alicia", "alice");
+    assertThat(person.in(List.of()).name()).isNull();
+    entry.setDN("cn=A+samaccountname=alice,dc=example");
+    assertThat(person.in(List.of()).name()).isEqualTo("alice");
   }
 }

@@ -33,7 +33,14 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class YamlEstate {
   private static final List<String> LIMITS_OF_A_GRANT =
-      List.of("devices", "all_device_groups", "from_addresses", "from", "until", "on_request");
+      List.of(
+          "devices",
+          "device_groups",
+          "all_device_groups",
+          "from_addresses",
+          "from",
+          "until",
+          "on_request");
 
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
   private static final Set<String> NULLS = Set.of("", "~", "null", "Null", "NULL");

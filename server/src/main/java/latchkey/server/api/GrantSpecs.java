@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns grants from the API's form into the model's, and back. */
 final class GrantSpecs {
+  private static final Instant FIRST_TIME = Instant.parse("2000-01-01T00:00:00Z");
+  private static final Instant END_OF_TIMES = Instant.parse("+10000-01-01T00:00:00Z");
+
   private GrantSpecs() {}
 
   static Grant grant(GrantSpec spec, int level) {
@@ -87,10 +90,12 @@ final class GrantSpecs {
     }
     try {
       OffsetDateTime time = OffsetDateTime.parse(text.replace(' ', 'T'));
-      if (time.getYear() < 2000 || time.getYear() > 9999) {
+      // An export writes it in UTC.
+      Instant instant = time.toInstant();
+      if (instant.isBefore(FIRST_TIME) || !instant.isBefore(END_OF_TIMES)) {
         throw Refused.invalid("'" + field + "' must be in the years 2000 to 9999.");
       }
-      return time.toInstant().toEpochMilli();
+      return instant.toEpochMilli();
     } catch (DateTimeParseException _) {
       throw Refused.invalid(
           "'%s' is a time with its offset, like 2027-03-01T22:00:00Z or 2027-03-01T22:00:00-05:00."

@@ -10,6 +10,7 @@ import java.util.Optional;
  * @param ca who signs its certificate, if not an authority that Java trusts
  * @param requireAcr unless empty, the token's {@code acr} is one of these
  * @param requireAmr unless empty, the token's {@code amr} has one of these
+ * @param providerRequiresSecondFactor the operator's word, for a provider whose tokens show none
  * @param maxAgeS how long ago the provider may have last checked the user
  * @param redirectUris where a browser may be sent back to, besides a command on its own machine
  */
@@ -22,8 +23,13 @@ public record OidcOptions(
     String subjectClaim,
     List<String> requireAcr,
     List<String> requireAmr,
+    boolean providerRequiresSecondFactor,
     Optional<Integer> maxAgeS,
     List<String> redirectUris) {
+  public boolean mayLackASecondFactor() {
+    return requireAcr.isEmpty() && requireAmr.isEmpty() && !providerRequiresSecondFactor;
+  }
+
   /** RFC 8252 §7.3 has a command pick its own port. */
   boolean allowsRedirectTo(String uri) {
     return redirectUris.contains(uri)

@@ -8,6 +8,7 @@ import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jwt.JWT;
+import com.nimbusds.jwt.JWTParser;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
 import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
 import com.nimbusds.oauth2.sdk.AuthorizationResponse;
@@ -30,17 +31,16 @@ import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
 import com.nimbusds.oauth2.sdk.util.URLUtils;
 import com.nimbusds.openid.connect.sdk.AuthenticationRequest;
 import com.nimbusds.openid.connect.sdk.Nonce;
-import com.nimbusds.openid.connect.sdk.OIDCTokenResponse;
 import com.nimbusds.openid.connect.sdk.claims.ACR;
 import com.nimbusds.openid.connect.sdk.op.OIDCProviderConfigurationRequest;
-import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLSocketFactory;
 import latchkey.link.Trust;
 import latchkey.model.Refusal;
@@ -60,10 +60,13 @@ public final class OidcProvider implements IdentityProvider {
     T run() throws IOException, ParseException, JOSEException;
   }
 
-  private record Discovered(OIDCProviderMetadata metadata, IdTokens tokens, long atNanos) {}
+  /** Only what is used, since providers bend the standards in the rest of their documents. */
+  private record Discovered(
+      URI authorization, URI token, boolean namesItself, IdTokens tokens, long atNanos) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(OidcProvider.class);
-  private static final int TIMEOUT_MS = 3000;
+  private static final int CONNECT_TIMEOUT_MS = 3000;
+  private static final int ANSWER_TIMEOUT_MS = 10_000;
   private static final int MAX_KEYS_BYTES = 1 << 20;
   private static final long WARNING_GAP_NANOS = Duration.ofMinutes(1).toNanos();
   private static final long REDISCOVER_NANOS = Duration.ofHours(1).toNanos();
@@ -86,6 +89,9 @@ public final class OidcProvider implements IdentityProvider {
   /** Until this is called, no class of the OIDC libraries is loaded. */
   public static IdentityProvider of(
       OidcOptions options, Optional<String> clientSecret, Executor blocking) throws IOException {
+    if (options.mayLackASecondFactor()) {
+      LOG.warn("Single sign-on demands no second factor. Set require_acr or require_amr.");
+    }
     return new OidcProvider(options, clientSecret, blocking);
   }
 
@@ -106,7 +112,7 @@ public final class OidcProvider implements IdentityProvider {
                       scope,
                       new ClientID(options.clientId()),
                       URI.create(challenge.redirectUri()))
-                  .endpointURI(discover().metadata().getAuthorizationEndpointURI())
+                  .endpointURI(discover().authorization())
                   .state(new State(challenge.state()))
                   .nonce(new Nonce(challenge.nonce()))
                   .codeChallenge(new CodeVerifier(challenge.verifier()), CodeChallengeMethod.S256);
@@ -123,15 +129,12 @@ public final class OidcProvider implements IdentityProvider {
     return offThread(
         () -> {
           Discovered provider = discover();
-          AuthorizationCode code = codeIn(response, challenge, provider.metadata());
-          return provider
-              .tokens()
-              .identityIn(redeem(code, challenge, provider.metadata()), challenge.nonce());
+          AuthorizationCode code = codeIn(response, challenge, provider);
+          return provider.tokens().identityIn(redeem(code, challenge, provider), challenge.nonce());
         });
   }
 
-  private static AuthorizationCode codeIn(
-      String query, Challenge challenge, OIDCProviderMetadata provider) {
+  private AuthorizationCode codeIn(String query, Challenge challenge, Discovered provider) {
     AuthorizationResponse response;
     try {
       response =
@@ -141,10 +144,9 @@ public final class OidcProvider implements IdentityProvider {
       throw Refused.invalid("'response' is the query that the browser came back with.");
     }
     // RFC 9207 §2.4.
-    boolean namesIssuer =
-        response.getIssuer() != null || provider.supportsAuthorizationResponseIssuerParam();
+    boolean namesIssuer = response.getIssuer() != null || provider.namesItself();
     if (!new State(challenge.state()).equals(response.getState())
-        || (namesIssuer && !provider.getIssuer().equals(response.getIssuer()))) {
+        || (namesIssuer && !new Issuer(options.issuer()).equals(response.getIssuer()))) {
       throw new Refused(
           Refusal.BAD_CREDENTIALS, "The browser's answer belongs to another sign-on.");
     }
@@ -158,12 +160,12 @@ public final class OidcProvider implements IdentityProvider {
     return code;
   }
 
-  private JWT redeem(AuthorizationCode code, Challenge challenge, OIDCProviderMetadata provider)
+  private JWT redeem(AuthorizationCode code, Challenge challenge, Discovered provider)
       throws IOException, ParseException {
     var grant =
         new AuthorizationCodeGrant(
             code, URI.create(challenge.redirectUri()), new CodeVerifier(challenge.verifier()));
-    URI endpoint = provider.getTokenEndpointURI();
+    URI endpoint = provider.token();
     var client = new ClientID(options.clientId());
     TokenRequest.Builder request =
         secret
@@ -178,11 +180,14 @@ public final class OidcProvider implements IdentityProvider {
       throw new IOException(
           "its token endpoint said " + reply.getStatusCode() + " " + wordFor(error));
     }
-    JWT token = OIDCTokenResponse.parse(reply).getOIDCTokens().getIDToken();
-    if (token == null) {
+    if (!(reply.getBodyAsJSONObject().get("id_token") instanceof String token)) {
       throw new IOException("it gave no ID token");
     }
-    return token;
+    try {
+      return JWTParser.parse(token);
+    } catch (java.text.ParseException e) {
+      throw new IOException("its ID token is no JWT", e);
+    }
   }
 
   private Discovered discover() throws IOException, ParseException {
@@ -193,33 +198,45 @@ public final class OidcProvider implements IdentityProvider {
     var issuer = new Issuer(options.issuer());
     HTTPResponse reply = send(new OIDCProviderConfigurationRequest(issuer).toHTTPRequest());
     reply.ensureStatusCode(HTTPResponse.SC_OK);
-    var metadata = OIDCProviderMetadata.parse(reply.getBodyAsJSONObject());
-    if (!issuer.equals(metadata.getIssuer())) {
+    Map<String, Object> document = reply.getBodyAsJSONObject();
+    if (!options.issuer().equals(document.get("issuer"))) {
       throw new IOException(
-          "it calls itself " + metadata.getIssuer() + ", which 'issuer' must match exactly");
-    }
-    if (!Stream.of(
-            metadata.getAuthorizationEndpointURI(),
-            metadata.getTokenEndpointURI(),
-            metadata.getJWKSetURI())
-        .allMatch(it -> it != null && "https".equals(it.getScheme()))) {
-      throw new IOException("one of its endpoints is missing, or is not https");
+          "it calls itself " + document.get("issuer") + ", which 'issuer' must match exactly");
     }
     var fetcher =
-        new DefaultResourceRetriever(TIMEOUT_MS, TIMEOUT_MS, MAX_KEYS_BYTES, true, sockets);
+        new DefaultResourceRetriever(
+            CONNECT_TIMEOUT_MS, ANSWER_TIMEOUT_MS, MAX_KEYS_BYTES, true, sockets);
     JWKSource<SecurityContext> keys =
-        JWKSourceBuilder.create(metadata.getJWKSetURI().toURL(), fetcher)
+        JWKSourceBuilder.create(endpoint(document, "jwks_uri").toURL(), fetcher)
             .refreshAheadCache(false)
             .build();
-    known = new Discovered(metadata, new IdTokens(options, keys), System.nanoTime());
+    known =
+        new Discovered(
+            endpoint(document, "authorization_endpoint"),
+            endpoint(document, "token_endpoint"),
+            Boolean.TRUE.equals(document.get("authorization_response_iss_parameter_supported")),
+            new IdTokens(options, keys),
+            System.nanoTime());
     discovered = known;
     return known;
   }
 
+  private static URI endpoint(Map<String, Object> document, String name) throws IOException {
+    try {
+      var uri = new URI(String.valueOf(document.get(name)));
+      if (!"https".equals(uri.getScheme())) {
+        throw new IOException("its " + name + " is missing, or is not https");
+      }
+      return uri;
+    } catch (URISyntaxException e) {
+      throw new IOException("its " + name + " is no URL", e);
+    }
+  }
+
   private HTTPResponse send(HTTPRequest request) throws IOException {
     request.setSSLSocketFactory(sockets);
-    request.setConnectTimeout(TIMEOUT_MS);
-    request.setReadTimeout(TIMEOUT_MS);
+    request.setConnectTimeout(CONNECT_TIMEOUT_MS);
+    request.setReadTimeout(ANSWER_TIMEOUT_MS);
     request.setFollowRedirects(false);
     return request.send();
   }

@@ -39,6 +39,7 @@ class IdTokensTest {
           "oid",
           List.of("gold"),
           List.of("mfa"),
+          false,
           Optional.of(300),
           List.of("https://console.example/back"));
 
