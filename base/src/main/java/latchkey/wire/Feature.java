@@ -173,7 +173,16 @@ public enum Feature {
   /** A region's devices can be given a home in another region. */
   DRAINS(5),
   /** A revocation retires every login name that it may hit, and no shard counts shells. */
-  LOGIN_NAMES(5);
+  LOGIN_NAMES(5),
+
+  /** A sign-in carries its era's salt, so that no other restore of the same data takes it. */
+  SALTED_SIGN_INS(6),
+
+  /** A drain takes receipts where their devices go, and a shard that lost state asks there. */
+  RECEIPTS_THAT_FOLLOW(6),
+
+  /** A device that gains an upstream loses its plain names until a close. */
+  RETIRING_FOR_UPSTREAMS(6);
 
   private final int level;
 

@@ -128,7 +128,9 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       case DirectoryCommand.Enlist report -> servers.take(report, nowMs);
       case DirectoryCommand.Prune(long markLifetimeMs) -> prune(markLifetimeMs);
       case DirectoryCommand.AddSalt(long salt) ->
-          needsSalt() ? publish(new Delta.Salted(salt)) : Done.DONE;
+          needsSalt()
+              ? publish(new Delta.Salted(salt, Feature.SALTED_SIGN_INS.isOnAt(level())))
+              : Done.DONE;
       case DirectoryCommand.Rescue(Account admin) -> rescue(admin);
       // These hold even if they shut out the last admin, whom a rescue then replaces.
       case DirectoryCommand.Deny(LateDenials late) -> lastRestore.take(late, mirror);

@@ -275,6 +275,9 @@ final class DrainTransfers {
    * that a growth left behind here go to the same shard.
    */
   private List<Tokens.Receipt> receiptsOf(Drain drain, int step) {
+    if (tokens.copiesReceiptsInShares()) {
+      return drain.isAway() ? tokens.shareOfReceipts(drain.turnOf(step), drain.turns()) : List.of();
+    }
     return tokens
         .receiptsFor(hash -> drain.isInSliceOf(step, hash))
         .filter(

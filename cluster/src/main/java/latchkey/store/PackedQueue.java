@@ -63,6 +63,16 @@ final class PackedQueue<T, O> {
     return place < 0 ? null : valueAt(place);
   }
 
+  int size() {
+    return size;
+  }
+
+  /** This many values, after the {@code skipped} oldest ones. */
+  List<T> values(int skipped, int count) {
+    int start = (int) (first % PAGE_SIZE) + skipped;
+    return IntStream.range(start, start + count).mapToObj(this::valueAt).toList();
+  }
+
   /** The values that were added with such a label, oldest first. No other is decoded. */
   Stream<T> values(IntPredicate label) {
     int start = (int) (first % PAGE_SIZE);

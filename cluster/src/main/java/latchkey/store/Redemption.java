@@ -29,7 +29,7 @@ public record Redemption(
     @Since(2) Bytes attributes,
     @Since(3) boolean deposited,
     @Since(5) String origin,
-    @Since(5) boolean mayBeForgotten)
+    @Since(6) boolean mayBeForgotten)
     implements Decision {
   static final Bytes NO_ATTRIBUTES = new Bytes(new byte[0]);
 

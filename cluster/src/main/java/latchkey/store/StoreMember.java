@@ -432,7 +432,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
 
   private boolean mayHaveForgottenTokens() {
     long keptForMs = around.settings().tokenLifetime().toMillis() + Tokens.FORWARDING_MS;
-    return !state.mirror.view().drains().all().isEmpty()
+    return Feature.RECEIPTS_THAT_FOLLOW.isOnAt(state.mirror.level())
+        && !state.mirror.view().drains().all().isEmpty()
         && state.drains.forgotAtMs(state.outages.restartedAtMs()) > replica.nowMs() - keptForMs;
   }
 

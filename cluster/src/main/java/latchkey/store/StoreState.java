@@ -234,7 +234,9 @@ final class StoreState implements StateMachine<StoreCommand> {
     }
     Refusal locked = home.enforcedLocks().against(redeem.line());
     Redemption it = tokens.redeem(locked == null ? redeem : redeem.forbidden(locked), nowMs);
-    if (!it.isFound() && drains.awaits(redeem)) {
+    if (!it.isFound()
+        && drains.awaits(redeem)
+        && Feature.RECEIPTS_THAT_FOLLOW.isOnAt(mirror.level())) {
       throw Home.outdated();
     }
     boolean opened = it.refusal().isEmpty() && !it.resend();

@@ -81,7 +81,7 @@ final class Tokens {
       @Since(2) long freeNumber,
       @Since(2) Bytes attributes,
       @Since(5) String origin,
-      @Since(5) Optional<StandIn> standIn) {
+      @Since(6) Optional<StandIn> standIn) {
     Subject token() {
       return Subject.parse(Subject.Kind.TOKEN, tokenId);
     }
@@ -163,6 +163,9 @@ final class Tokens {
   private final SequencedMap<Digest, Forwarded> forwarded = new LinkedHashMap<>();
   private long lastNumber;
 
+  /** A drain that copies receipts in shares has taken this many of the oldest. */
+  private int receiptsCopied;
+
   Tokens(Home home, Supplier<Lines> lines) {
     this.home = home;
     mirror = home.mirror();
@@ -243,7 +246,9 @@ final class Tokens {
 
   void expire(long nowMs, int budget) {
     Oldest.drop(unspent, token -> token.expiresAtMs() <= nowMs, budget, token -> count(token, -1));
+    int before = receipts.size();
     receipts.expire(nowMs, budget, held -> receiptsHeld.add(held, -1));
+    receiptsCopied = Math.max(0, receiptsCopied - (before - receipts.size()));
     Oldest.drop(forwarded, token -> token.untilMs() <= nowMs, budget, _ -> {});
   }
 
@@ -275,6 +280,19 @@ final class Tokens {
   /** Gives up these unspent tokens to a shard of another region. */
   List<Unspent> sendAbroad(Predicate<Unspent> which, Layout.Shard shard, Growth.Step step) {
     return forward(dropIf(which), shard.number(), step, Optional.of(shard));
+  }
+
+  /** Before receipts follow their devices, and for the rest of a drain that began then. */
+  boolean copiesReceiptsInShares() {
+    return receiptsCopied > 0 || !Feature.RECEIPTS_THAT_FOLLOW.isOnAt(mirror.level());
+  }
+
+  /** An even share of the receipts that have yet to go, so that the last turn leaves none. */
+  List<Receipt> shareOfReceipts(int turn, int turns) {
+    int skipped = turn == 0 ? 0 : receiptsCopied;
+    int count = Math.ceilDiv(receipts.size() - skipped, turns - turn);
+    receiptsCopied = turn == turns - 1 ? 0 : skipped + count;
+    return receipts.values(skipped, count);
   }
 
   /** The receipts for devices whose names have such a hash code. */
@@ -435,7 +453,7 @@ final class Tokens {
             refusal == null && line.isOverRadius() && Feature.LOGIN_NAMES.isOnAt(mirror.level())
                 ? RadiusSession.originOf(token.minted())
                 : "",
-            token.standIn());
+            token.standIn().filter(_ -> Feature.RECEIPTS_THAT_FOLLOW.isOnAt(mirror.level())));
     unspent.remove(token.hash());
     count(token, -1);
     Minted minted = token.minted();
@@ -497,7 +515,8 @@ final class Tokens {
         FrozenPart.ofLongs(lastNumber),
         FrozenPart.of(UNSPENT, unspent.values()),
         receipts.freeze(),
-        FrozenPart.of(FORWARDED, forwarded.values()).onlyWith(Feature.GROWTH));
+        FrozenPart.of(FORWARDED, forwarded.values()).onlyWith(Feature.GROWTH),
+        FrozenPart.ofLongs(receiptsCopied).onlyWith(Feature.DRAINS));
   }
 
   void restore(DataInputStream in) throws IOException {
@@ -511,5 +530,6 @@ final class Tokens {
     if (Feature.GROWTH.isOnAt(mirror.level())) {
       FORWARDED.readEach(in, token -> forwarded.put(token.hash(), token));
     }
+    receiptsCopied = Feature.DRAINS.isOnAt(mirror.level()) ? (int) in.readLong() : 0;
   }
 }

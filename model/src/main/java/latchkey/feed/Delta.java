@@ -61,7 +61,7 @@ public sealed interface Delta {
 
   /** See {@link latchkey.model.Salt}. */
   @Since(5)
-  record Salted(long salt) implements Delta {}
+  record Salted(long salt, @Since(6) boolean signed) implements Delta {}
 
   /** A drain has been ordered, or has got further. */
   @Since(5)

@@ -28,9 +28,12 @@ final class Retiring {
       case Delta.Upgraded(_, List<Subject> retired, boolean era) ->
           begun(before, era).retiring(retired, index);
       // Only a new cluster gains names in this way.
+      case Delta.Raised(int level) when old.begunAt() == 0 && Feature.LOGIN_NAMES.isOnAt(level) ->
+          begun(before, false);
       case Delta.Raised(int level) ->
-          old.begunAt() == 0 && Feature.LOGIN_NAMES.isOnAt(level) ? begun(before, false) : old;
-      case Delta.Salted(long salt) -> old.salted(new Salt(salt, index));
+          Feature.SALTED_SIGN_INS.isOnAt(level) ? old.salted(old.salt().upgradedAt(index)) : old;
+      case Delta.Salted(long salt, boolean signed) ->
+          old.salted(new Salt(salt, index, signed ? index : 0));
       case Delta.Lost lost -> old.losing(lost.addresses(), index, after.estate());
       case Delta.Staged _,
           Delta.Discarded _,
@@ -49,7 +52,8 @@ final class Retiring {
             .collect(partitioningBy(subject -> subject.kind() == Subject.Kind.DEVICE));
     return before
         .retirements()
-        .following(before.estate(), after.estate(), step.editedDevices(), after.index())
+        .following(
+            before.estate(), after.estate(), step.editedDevices(), after.index(), after.level())
         .ending(isADevice.getOrDefault(true, List.of()), after.index())
         .retiring(isADevice.getOrDefault(false, List.of()), after.index());
   }

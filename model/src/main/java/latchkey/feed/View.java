@@ -125,9 +125,7 @@ public record View(
 
   /** That of a sign-in which is issued at this index of the present era. */
   public long saltAt(long epoch) {
-    return epoch < retirements.salt().drawnAt() || names().needSalt()
-        ? 0
-        : retirements.salt().value();
+    return names().needSalt() ? 0 : retirements.salt().signedAt(epoch);
   }
 
   /** Why a device may not look this line's user up, or null. */

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,15 +20,17 @@ final class AddressChange {
   private final Estate before;
   private final Estate after;
   private final long index;
+  private final boolean retiresForUpstreams;
   private final Table<String, Retirement>.Editor devices;
   private final List<Tenure> tenures = new ArrayList<>();
   private final Set<Prefix> addresses = new HashSet<>();
 
-  AddressChange(Retirements old, Estate before, Estate after, long index) {
+  AddressChange(Retirements old, Estate before, Estate after, long index, int level) {
     this.old = old;
     this.before = before;
     this.after = after;
     this.index = index;
+    retiresForUpstreams = Feature.RETIRING_FOR_UPSTREAMS.isOnAt(level);
     devices = old.devices().edit();
   }
 
@@ -62,7 +65,9 @@ final class AddressChange {
    * logout and its expiry.
    */
   private void handOver(Device device) {
-    Retirements.change(devices, device.name(), it -> it.withoutPlainNames(index));
+    if (retiresForUpstreams) {
+      Retirements.change(devices, device.name(), it -> it.withoutPlainNames(index));
+    }
   }
 
   Table<String, Retirement> devices() {

@@ -115,6 +115,16 @@ public record Drain(
     return new Layout.Shard(plan.from, step / plan.slices % plan.senders);
   }
 
+  /** The number of steps that each sender has. */
+  public int turns() {
+    return plan.receivers * plan.slices;
+  }
+
+  /** How many of its sender's steps come before this one. */
+  public int turnOf(int step) {
+    return receiverOf(step).number() * plan.slices + step % plan.slices;
+  }
+
   /** Whether a device whose name has this hash code is in the step's slice, of whichever shards. */
   public boolean isInSliceOf(int step, int deviceHash) {
     return Growth.draw(deviceHash, 0, plan.slices) == step % plan.slices;

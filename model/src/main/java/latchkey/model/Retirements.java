@@ -135,8 +135,9 @@ public record Retirements(
   }
 
   /** After a change that may have moved, added or removed the devices of these names. */
-  public Retirements following(Estate before, Estate after, List<String> edited, long index) {
-    var change = new AddressChange(this, before, after, index);
+  public Retirements following(
+      Estate before, Estate after, List<String> edited, long index, int level) {
+    var change = new AddressChange(this, before, after, index, level);
     change.follow(edited);
     return new Retirements(begunAt, era, principals, change.devices(), change.tenures(), salt);
   }

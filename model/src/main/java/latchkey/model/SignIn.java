@@ -17,7 +17,7 @@ public record SignIn(
     long keySerial,
     long epoch,
     long expiresAtMs,
-    @Since(5) long salt)
+    @Since(6) long salt)
     implements Decision {
   private static final SignedForm<SignIn> FORM = new SignedForm<>(SignIn.class);
 

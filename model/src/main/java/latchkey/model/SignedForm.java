@@ -11,7 +11,7 @@ import latchkey.wire.Level;
  * are those of every release. With one they start with a zero, which no name's length is.
  */
 final class SignedForm<T> {
-  private static final int SALTED_LEVEL = Feature.LOGIN_NAMES.level();
+  private static final int SALTED_LEVEL = Feature.SALTED_SIGN_INS.level();
 
   private final Codec<T> codec;
 

@@ -80,6 +80,7 @@ class NameRulesTest {
 
   @Test
   void aNewUpstreamRetiresItsDevicesPlainNamesAndNoOthers() {
+    mirror.step(new Delta.Raised(Feature.RETIRING_FOR_UPSTREAMS.level()));
     Login ofASignIn = logIn(signIn(), X);
     Login standing = logIn(signIn(), X, LoginName.standing(ALICE, 0));
 
@@ -94,6 +95,7 @@ class NameRulesTest {
 
   @Test
   void aNewRecordWithAnUpstreamHasThemRetiredOnlyIfItsBoxHadAnother() {
+    mirror.step(new Delta.Raised(Feature.RETIRING_FOR_UPSTREAMS.level()));
     mirror.step(edit(new Edit.RemoveDevice("a")));
     mirror.step(withAnUpstream("heir", X));
     mirror.step(withAnUpstream("new", FRESH));

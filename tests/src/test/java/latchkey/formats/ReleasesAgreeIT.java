@@ -4,6 +4,7 @@ import static latchkey.cli.EarlierRelease.V0_1_0;
 import static latchkey.cli.EarlierRelease.V0_2_0;
 import static latchkey.cli.EarlierRelease.V0_3_0;
 import static latchkey.cli.EarlierRelease.V0_4_0;
+import static latchkey.cli.EarlierRelease.V0_5_0;
 import static latchkey.formats.Release.call;
 import static latchkey.formats.Release.field;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -66,6 +67,12 @@ class ReleasesAgreeIT {
     compare(new RandomRun(seed).runAt(4), V0_4_0);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void bothAgreeOnWhatThisReleaseLogsAtTheFifthLevel(long seed) throws Exception {
+    compare(new RandomRun(seed).runAt(5), V0_5_0);
+  }
+
   /** Most of its runs begin at level 2, and some commit that level on the way. */
   @ParameterizedTest
   @MethodSource("seeds")
@@ -83,8 +90,15 @@ class ReleasesAgreeIT {
   /** Most of its runs begin at level 4, and some commit that level on the way. */
   @ParameterizedTest
   @MethodSource("seeds")
-  void bothAgreeOnWhatTheLastReleaseLogs(long seed) throws Exception {
+  void bothAgreeOnWhatTheFourthReleaseLogs(long seed) throws Exception {
     compare(worldOf(V0_4_0, seed), V0_4_0);
+  }
+
+  /** Most of its runs begin at level 5, and some commit that level on the way. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void bothAgreeOnWhatTheLastReleaseLogs(long seed) throws Exception {
+    compare(worldOf(V0_5_0, seed), V0_5_0);
   }
 
   private static Object worldOf(EarlierRelease release, long seed)

@@ -43,6 +43,7 @@ import latchkey.simulation.world.Drainage;
 import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.World;
+import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -180,7 +181,7 @@ class SampleScenarios {
   @Test
   void aCommitThatAskedNoShardRetiresEveryName() {
     var older = new World(new Scheduler(1), Settings.parse(Map.of()), new Tally());
-    older.foundAt(Level.NEWEST - 1);
+    older.foundAt(Feature.LOGIN_NAMES.level() - 1);
     older.boot();
     older.runFor(ofSeconds(10));
     older.region(WEST).server().upgradeTo(Level.NEWEST).awaitYes();

@@ -70,6 +70,7 @@ final class ChangePlan {
   private final Set<RecordKind> prunedKinds = EnumSet.noneOf(RecordKind.class);
   private final Map<Prefix, String> addresses = new HashMap<>();
   private final PlatformPlan platforms;
+  private final UpstreamSpecs upstreams;
   private final SecretWarnings warnings;
   private final List<String> removalWarnings = new ArrayList<>();
   private final List<String> absent = new ArrayList<>();
@@ -81,6 +82,7 @@ final class ChangePlan {
   ChangePlan(ChangesRequest request, Estate before, Specs specs, LocalDate today) {
     this.before = before;
     platforms = specs.platformsOf(before);
+    upstreams = specs.upstreams();
     warnings = new SecretWarnings(today);
     Removals removals = requireNonNullElse(request.remove(), new Removals(null, null, null, null));
     checkCount(
@@ -178,7 +180,7 @@ final class ChangePlan {
     List<String> dead = given.stream().filter(marks::isRevokedForGood).map(Subject::id).toList();
     var all = new ArrayList<>(warnings.in(after, dead));
     all.addAll(NameWarnings.in(after, edits));
-    all.addAll(UpstreamSpecs.warnings(before, after));
+    all.addAll(upstreams.warnings(before, after));
     all.addAll(policyWarnings);
     all.addAll(removalWarnings);
     return differences.diff(all, revoked);

@@ -65,7 +65,7 @@ record UpstreamSpecs(DeviceSecrets secrets, int level) {
   }
 
   /** Names the devices on which a token may have opened a shell that an upstream will now judge. */
-  static List<String> warnings(Estate before, Estate after) {
+  List<String> warnings(Estate before, Estate after) {
     if (after.upstreams().isEmpty()) {
       return List.of();
     }
@@ -78,7 +78,9 @@ record UpstreamSpecs(DeviceSecrets secrets, int level) {
             .sorted()
             .toList();
     return SecretWarnings.warning(
-            "Devices whose plain login names go to an upstream only after 'latchkey logins close --device'. First end each shell that a token opened under one, revoked or not",
+            Feature.RETIRING_FOR_UPSTREAMS.isOnAt(level)
+                ? "Devices whose plain login names go to an upstream only after 'latchkey logins close --device'. First end each shell that a token opened under one, revoked or not"
+                : "Devices whose plain login names go to an upstream, with any shell that a token opened under one. Check with 'latchkey logins' that none is open",
             names)
         .toList();
   }

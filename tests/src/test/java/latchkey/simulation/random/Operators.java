@@ -40,7 +40,7 @@ final class Operators {
 
   void start() {
     stage.repeat(chance.between(1500, 5000), () -> mark(() -> {}));
-    if (!stage.hasNames() && !stage.staysBehind) {
+    if (stage.world.firstLevel() < Level.NEWEST && !stage.staysBehind) {
       stage.later(chance.between(3000, 45_000), this::upgrade);
     }
     if (chance.oneIn(2)) {

@@ -38,6 +38,7 @@ import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.wire.Feature;
 import latchkey.wire.Level;
 
 /** One seed: its settings, its traffic and faults, the recovery, and every check. */
@@ -81,6 +82,7 @@ public final class RandomRun {
   private final boolean hasJunos;
   private final boolean restores;
   private final boolean losesShards;
+  private final boolean fromTheLastRelease;
   private World world;
 
   public RandomRun(long seed) {
@@ -96,6 +98,7 @@ public final class RandomRun {
     hasJunos = seed % 10 == 3;
     drains = mode == Mode.DRAINING || seed / 10 % 5 == 4;
     restores = seed % 10 == 7;
+    fromTheLastRelease = seed % 7 == 2 && !restores;
     losesShards = seed % 5 == 1 && !locksLocally && !grows;
   }
 
@@ -122,9 +125,12 @@ public final class RandomRun {
             region -> grows ? chance.random().nextInt(region == surely ? 1 : 0, 4) : 0);
     story.add(settings + " " + world.layout());
     if (!shortLives && !stalls && !losesShards && chance.oneIn(4)) {
-      world.foundAt(chance.oneIn(4) ? Level.FIRST : Level.NEWEST - 1);
+      world.foundAt(chance.oneIn(4) ? Level.FIRST : Feature.LOGIN_NAMES.level() - 1);
       story.add("founded at feature level " + world.firstLevel());
       world.history().upgradedMs = world.firstLevel() == Level.FIRST ? Long.MAX_VALUE : 0;
+    } else if (fromTheLastRelease) {
+      world.foundAt(Level.NEWEST - 1);
+      story.add("founded at feature level " + world.firstLevel());
     }
     world.boot();
     var loss = restores && world.firstLevel() == Level.NEWEST ? new DirectoryLoss(world) : null;

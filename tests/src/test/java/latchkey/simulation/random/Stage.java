@@ -9,7 +9,7 @@ import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
-import latchkey.wire.Level;
+import latchkey.wire.Feature;
 
 /** What the traffic and the faults of one run share: the world, the end, and the story so far. */
 final class Stage {
@@ -88,7 +88,7 @@ final class Stage {
    * no further session.
    */
   boolean hasNames() {
-    return world.firstLevel() == Level.NEWEST || hasCommitted;
+    return Feature.LOGIN_NAMES.isOnAt(world.firstLevel()) || hasCommitted;
   }
 
   /** Every server has the newest level now. */
