@@ -178,6 +178,12 @@ public enum Feature {
   /** A sign-in carries its era's salt, so that no other restore of the same data takes it. */
   SALTED_SIGN_INS(6),
 
+  /** The marks note who has left which name, so that a lock follows an engineer. */
+  FORMER_NAMES(6),
+
+  /** A change says what it relies on, and the directory counts a principal's requests. */
+  CHECKED_REQUESTS(6),
+
   /** A drain takes receipts where their devices go, and a shard that lost state asks there. */
   RECEIPTS_THAT_FOLLOW(6),
 
