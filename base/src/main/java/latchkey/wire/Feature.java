@@ -175,6 +175,18 @@ public enum Feature {
   /** A revocation retires every login name that it may hit, and no shard counts shells. */
   LOGIN_NAMES(5),
 
+  /** A lock or a revocation of a device stays with its box, whichever record takes that. */
+  MARKS_ON_BOXES(6),
+
+  /** A login that has ended stays so: on a port that others used, and in every server's cache. */
+  FINAL_ENDINGS(6),
+
+  /** A shard lists the shells that a move, a stand-in, a loss or an upstream would hide. */
+  SHELLS_OF_OTHER_HOMES(6),
+
+  /** An old mark, or an old sign-in's mark on itself, ends no shell that it cannot have hit. */
+  DATED_DOUBTS(6),
+
   /** A sign-in carries its era's salt, so that no other restore of the same data takes it. */
   SALTED_SIGN_INS(6),
 
