@@ -170,6 +170,9 @@ public enum Feature {
   /** A device can leave its plain login names to another TACACS+ server. */
   UPSTREAMS(5),
 
+  /** A late witness hands over each lock, its retired plain names and its devices' upstreams. */
+  EXACT_LATE_DENIALS(6),
+
   /** A region's devices can be given a home in another region. */
   DRAINS(5),
   /** A revocation retires every login name that it may hit, and no shard counts shells. */
