@@ -190,6 +190,12 @@ public enum Feature {
   /** An old mark, or an old sign-in's mark on itself, ends no shell that it cannot have hit. */
   DATED_DOUBTS(6),
 
+  /**
+   * Notices tell of every change of groups, platforms and upstreams, and come on a lane of their own.
+   * Every shard and backup has them, and a server passes on those that its witness has missed.
+   */
+  NOTICES_EVERYWHERE(6),
+
   /** A sign-in carries its era's salt, so that no other restore of the same data takes it. */
   SALTED_SIGN_INS(6),
 
