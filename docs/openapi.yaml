@@ -1018,7 +1018,7 @@ components:
       required: [id, state, user, role, devices, duration, reason, grant, requested_at, you_may_approve]
       properties:
         id: {type: string}
-        state: {type: string, enum: [pending, approved, denied, lapsed, expired]}
+        state: {type: string, enum: [pending, approved, suspended, denied, ended, lapsed, expired]}
         user: {type: string}
         role: {type: string}
         devices: {type: array, items: {type: string}}

@@ -348,7 +348,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
 
   private void checkMayEdit(SignIn by, List<List<Edit>> chunks) {
     ChangeRules.authorityOf(by, view(), nowMs)
-        .checkMayEdit(chunks.stream().flatMap(List::stream), view().marks());
+        .checkMayEdit(chunks.stream().flatMap(List::stream), view().marks(), level());
   }
 
   private Saved write(SignIn by, List<Mark> marks) {
@@ -510,7 +510,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     if (account != null && account.enrolmentVersion() == enrol.enrolment().version()) {
       return new Saved(view().index());
     }
-    enrol.invitation().checkOpen(view().estate(), view().marks(), nowMs);
+    enrol.invitation().checkOpen(view().estate(), view().marks(), level(), nowMs);
     if (view().isOfAnotherHistory(enrol.invitation().by())) {
       throw new Refused(
           Refusal.BAD_INVITATION, "The invitation ended with a restore. Ask an admin for another.");

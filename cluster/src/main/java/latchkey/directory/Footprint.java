@@ -5,9 +5,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import latchkey.model.Edit;
+import latchkey.wire.Feature;
+import latchkey.wire.Since;
 
-/** The records that a change names, whether or not it alters them. One with none stands for all. */
-public record Footprint(List<Named> records) {
+/**
+ * The records that a change names, whether or not it alters them. One with none stands for all.
+ *
+ * @param premises records that it only relies on. Changes may share those
+ */
+public record Footprint(List<Named> records, @Since(6) List<Named> premises) {
   public static final Footprint EVERYTHING = new Footprint(List.of());
 
   /** Past this, a footprint says only that it has many of the kind. */
@@ -60,6 +66,17 @@ public record Footprint(List<Named> records) {
     }
   }
 
+  public Footprint(List<Named> records) {
+    this(records, List.of());
+  }
+
+  /** Below the level that has premises, they count as its own records. */
+  public Footprint relyingOn(List<Named> more, int level) {
+    return Feature.CHECKED_REQUESTS.isOnAt(level)
+        ? new Footprint(records, more)
+        : new Footprint(Stream.concat(records.stream(), more.stream()).toList());
+  }
+
   static Footprint ofEnrolment(String engineer) {
     return new Footprint(List.of(new Named(Kind.PRINCIPAL, engineer), Named.CODE_SECRETS));
   }
@@ -71,7 +88,7 @@ public record Footprint(List<Named> records) {
    */
   boolean meets(Set<Named> others, Stream<Edit> edits) {
     return equals(EVERYTHING)
-        || records.stream()
+        || Stream.concat(records.stream(), premises.stream())
             .anyMatch(it -> others.contains(it) || others.contains(Named.many(it.kind())))
         || edits.flatMap(Named::by).anyMatch(others::contains);
   }

@@ -42,7 +42,9 @@ final class SpentProofs {
     spent.put(proof.nonce(), new Spent(proof.nonce(), proof.expiresAtMs()));
     String name = spend.principal();
     Account account = view.estate().accounts().get(name);
-    if (account == null || !account.principal().sso().equals(Optional.of(proof.identity()))) {
+    if (account == null
+        || !account.principal().sso().equals(Optional.of(proof.identity()))
+        || view.marks().formerNames().wasGivenUpSince(proof.identity(), proof.epoch())) {
       throw new Refused(Refusal.REVOKED);
     }
     // A new era ends older proofs here too, since it may have lost their nonces.

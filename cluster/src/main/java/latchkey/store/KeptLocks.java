@@ -48,6 +48,7 @@ final class KeptLocks {
     }
     locks = after;
     passOn(added, Lineages.NONE);
+    followRenames(added);
   }
 
   /** Follows a list of the witness's. */
@@ -59,6 +60,9 @@ final class KeptLocks {
   void follow(View before) {
     boolean passedSoFar = Feature.LOCAL_LOCKS_THAT_FOLLOW.isOnAt(before.level());
     passOn(locks.all(), passedSoFar ? before.estate().lineages() : Lineages.NONE);
+    if (before.estate().accounts() != mirror.view().estate().accounts()) {
+      followRenames(locks.all());
+    }
     locks = locks.unsettledBy(mirror.view().marks());
   }
 
@@ -70,6 +74,13 @@ final class KeptLocks {
         && Feature.LOCAL_LOCKS_THAT_FOLLOW.isOnAt(view.level())) {
       var heirs = new LockHeirs(some, view.estate(), view.marks(), view.index());
       locks = locks.with(heirs.after(earlier), view.marks());
+    }
+  }
+
+  private void followRenames(List<LocalLock> some) {
+    if (ofWitness) {
+      View view = mirror.view();
+      locks = locks.with(view.marks().formerNames().passOn(some, view.estate()), view.marks());
     }
   }
 

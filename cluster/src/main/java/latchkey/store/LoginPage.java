@@ -62,4 +62,15 @@ public record LoginPage(
         next,
         unnamed.stream().filter(it -> wanted.test(it.line())).toList());
   }
+
+  /** With only the logins that are known to be of sign-ins from this index on. */
+  public LoginPage signedInFrom(long index) {
+    return index == 0
+        ? this
+        : new LoginPage(
+            logins.stream().filter(it -> it.login().token().signIn().epoch() >= index).toList(),
+            bars,
+            next,
+            List.of());
+  }
 }

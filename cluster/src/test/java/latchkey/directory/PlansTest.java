@@ -112,6 +112,22 @@ class PlansTest {
     assertOvertaken(planNaming("old", "old"));
   }
 
+  @Test
+  void plansMayShareAPremiseUntilAnotherChangesIt() {
+    assertThat(decide(planRelyingOn("a", "premise"))).isInstanceOf(Saved.class);
+    assertThat(decide(planRelyingOn("b", "premise"))).isInstanceOf(Saved.class);
+    decide(planNaming("premise", "premise"));
+    assertOvertaken(planRelyingOn("c", "premise"));
+  }
+
+  private static Proposal planRelyingOn(String edited, String premise) {
+    Footprint footprint =
+        new Footprint(List.of(new Footprint.Named(Footprint.Kind.ROLE, edited)))
+            .relyingOn(List.of(new Footprint.Named(Footprint.Kind.ROLE, premise)), Level.NEWEST);
+    return new Proposal.ApplyPlan(
+        BASIS, new Proposal.ApplyEdits(origin(edited), role(edited)), footprint);
+  }
+
   private static Proposal planNaming(String edited, String... named) {
     return planNaming(edited, named, BASIS);
   }

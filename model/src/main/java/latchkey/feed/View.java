@@ -302,9 +302,8 @@ public record View(
     }
     List<Mark> implied =
         revocations(Stream.concat(editor.ended().stream(), editor.keysOfRemoved().stream()));
-    Step step =
-        new View(index, level, estate, marks.withDemoted(editor.demoted(), index + 1), staged)
-            .step(next, implied, stillStaged);
+    Marks noted = marks.withDemoted(editor.demoted(), index + 1).withLeft(editor.left(), index + 1);
+    Step step = new View(index, level, estate, noted, staged).step(next, implied, stillStaged);
     return new Step(step.view(), implied, editor.editedDevices());
   }
 

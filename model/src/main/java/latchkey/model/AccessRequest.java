@@ -1,10 +1,13 @@
 package latchkey.model;
 
+import latchkey.wire.Since;
+
 /**
  * Makes a grant one that a principal has asked for.
  *
  * @param under the grant that lets the principal ask
  * @param decidedBy who last approved or denied it, or nothing
+ * @param approvedAtMs 0 if it never was
  */
 public record AccessRequest(
     String under,
@@ -12,7 +15,8 @@ public record AccessRequest(
     long durationMs,
     long requestedAtMs,
     State state,
-    String decidedBy) {
+    String decidedBy,
+    @Since(6) long approvedAtMs) {
   public enum State {
     PENDING,
     APPROVED,

@@ -30,6 +30,11 @@ public record Account(
     return edits;
   }
 
+  /** The help desk that may know its password. */
+  public Optional<Inviter> inviter() {
+    return enrolment.flatMap(Enrolment::inviter);
+  }
+
   public long enrolmentVersion() {
     return enrolment.map(Enrolment::version).orElse(0L);
   }

@@ -78,14 +78,19 @@ public final class Authority {
   }
 
   /** Whoever holds an invitation can become its engineer, and its maker is the first to hold it. */
-  public void checkMayInvite(Principal engineer) {
-    Refused refusal = againstInviting(engineer);
+  public void checkMayInvite(Principal engineer, int level) {
+    Refused refusal = againstInviting(engineer, level);
     if (refusal != null) {
       throw refusal;
     }
+    if (!caller.admin()
+        && estate.policy().grants().values().stream()
+            .anyMatch(it -> it.isApprovedBy(caller) && it.covers(engineer))) {
+      throw onlyAnAdmin("invite " + engineer.name() + ", whose requests you approve");
+    }
   }
 
-  @Nullable Refused againstInviting(Principal engineer) {
+  @Nullable Refused againstInviting(Principal engineer, int level) {
     if (caller.admin()) {
       return null;
     }
@@ -101,7 +106,7 @@ public final class Authority {
     if (estate.policy().grants().values().stream().anyMatch(it -> it.isApprovedBy(engineer))) {
       return onlyAnAdmin("invite " + engineer.name() + ", who approves requests");
     }
-    return grantBeyondReach(engineer)
+    return grantBeyondReach(engineer, level)
         .map(
             grant ->
                 onlyAnAdmin(
@@ -110,9 +115,11 @@ public final class Authority {
         .orElse(null);
   }
 
-  private Optional<Grant> grantBeyondReach(Principal engineer) {
+  /** A request is within the grant that allows it, which is checked. */
+  private Optional<Grant> grantBeyondReach(Principal engineer, int level) {
     Inviter self = Inviter.of(caller);
     return estate.policy().grants().values().stream()
+        .filter(grant -> grant.request().isEmpty() || !Feature.CHECKED_REQUESTS.isOnAt(level))
         .filter(grant -> grant.covers(engineer) && !self.reaches(grant))
         .findFirst();
   }
@@ -128,12 +135,13 @@ public final class Authority {
   }
 
   /** A lock is on a name, so giving a locked box another name would be an unlock. */
-  public void checkMayEdit(Stream<Edit> asked, Marks marks) {
-    if (caller.admin()) {
-      return;
-    }
+  public void checkMayEdit(Stream<Edit> asked, Marks marks, int level) {
     List<Edit> edits = asked.toList();
-    if (new Requests(estate.policy(), caller).allow(edits)) {
+    var requests = new Requests(estate, caller);
+    if (Feature.CHECKED_REQUESTS.isOnAt(level) && !edits.isEmpty()) {
+      requests.checkRoomFor(edits.getFirst());
+    }
+    if (caller.admin() || requests.allow(edits)) {
       return;
     }
     if (!meets(Need.SYNC)) {
@@ -150,7 +158,7 @@ public final class Authority {
             .collect(toSet());
     edits.forEach(
         edit -> {
-          if (meets(Need.SYNC) && sync.allows(edit, estate)) {
+          if (meets(Need.SYNC) && sync.allows(edit, estate, level)) {
             return;
           }
           if (!meets(Need.EDIT_DEVICES)) {

@@ -50,6 +50,7 @@ public final class EstateEditor {
   private final List<Edit.ResealDevice> resealsOfRemoved = new ArrayList<>();
   private final Set<SsoIdentity> newIdentities = new HashSet<>();
   private final Set<String> gone = new HashSet<>();
+  private final List<Principal> left = new ArrayList<>();
   private final List<String> demoted = new ArrayList<>();
   private final List<String> editedDevices = new ArrayList<>();
 
@@ -116,6 +117,11 @@ public final class EstateEditor {
     return keysOfRemoved;
   }
 
+  /** Those who left their names, from {@link Feature#FORMER_NAMES}. */
+  public List<Principal> left() {
+    return Feature.FORMER_NAMES.isOnAt(level) ? left : List.of();
+  }
+
   /** The principals who ceased to be admins, or to invite. Their invitations end, from level 2. */
   public List<String> demoted() {
     return demoted;
@@ -140,6 +146,7 @@ public final class EstateEditor {
         }
       }
     }
+    disownInvitations();
     Table<String, Account> allAccounts = accounts.done();
     checkIdentitiesIn(allAccounts);
     Policy policy = before.policy();
@@ -176,6 +183,24 @@ public final class EstateEditor {
             : new Policy(roles, grants, platforms),
         before.lineages(),
         Collections.unmodifiableNavigableMap(new TreeMap<>(upstreams)));
+  }
+
+  /** The next holder of a help desk's name has invited nobody. */
+  private void disownInvitations() {
+    if (left().isEmpty()) {
+      return;
+    }
+    before
+        .accounts()
+        .values()
+        .filter(it -> it.inviter().filter(desk -> gone.contains(desk.name())).isPresent())
+        .map(it -> it.principal().name())
+        .forEach(
+            name ->
+                Optional.ofNullable(accounts.get(name))
+                    .flatMap(Account::enrolment)
+                    .ifPresent(
+                        it -> enrol(name, it.invitedBy(it.inviter().map(Inviter::removed)))));
   }
 
   private void checkUpstreamsOf(Table<String, Device> all) {
@@ -259,6 +284,7 @@ public final class EstateEditor {
     }
     if (old != null && isTheSame(old.principal(), principal)) {
       if (oldSso.isPresent() && !oldSso.equals(principal.sso())) {
+        left.add(old.principal());
         ended.add(Subject.principal(principal.name()));
       }
       accounts.put(
@@ -284,7 +310,7 @@ public final class EstateEditor {
   }
 
   /** Somebody else who takes a name inherits neither its password nor its sign-ins. */
-  private static boolean isTheSame(Principal old, Principal principal) {
+  static boolean isTheSame(Principal old, Principal principal) {
     String was = old.synced().map(Synced::id).orElse("");
     String is = principal.synced().map(Synced::id).orElse("");
     return old.kind() == principal.kind() && (was.isEmpty() || is.isEmpty() || was.equals(is));
@@ -338,6 +364,7 @@ public final class EstateEditor {
     Account old = accounts.remove(name);
     if (old != null) {
       gone.add(name);
+      left.add(old.principal());
       ended.add(Subject.principal(name));
       old.keys().forEach(key -> keysOfRemoved.add(Subject.key(name, key.serial())));
     }

@@ -28,7 +28,7 @@ public record Invitation(SignIn invitee, long replaces, SignIn by) {
   }
 
   /** Throws {@link Refused} unless it can be used now. Only its holder ever hears the reason. */
-  public void checkOpen(Estate estate, Marks marks, long nowMs) {
+  public void checkOpen(Estate estate, Marks marks, int level, long nowMs) {
     Account account = estate.accounts().get(user());
     if (account != null && account.enrolmentVersion() != replaces) {
       throw closed("was used already, or the password has been set since");
@@ -45,7 +45,7 @@ public record Invitation(SignIn invitee, long replaces, SignIn by) {
         || marks.wasDemotedSince(by.principal(), invitee.epoch())) {
       throw closed("ended when the admin who made it logged out or lost access");
     }
-    if (authority.againstInviting(account.principal()) != null) {
+    if (authority.againstInviting(account.principal(), level) != null) {
       throw closed("ended when its engineer got more rights than its maker may invite for");
     }
   }

@@ -20,6 +20,11 @@ public record Inviter(String name, List<String> groups) {
         desk.name(), Stream.concat(desk.groups().stream(), desk.inviteGroups().stream()).toList());
   }
 
+  /** Under a name that no principal can have. */
+  Inviter removed() {
+    return new Inviter("the former " + name, groups);
+  }
+
   boolean reaches(Grant grant) {
     return groups.contains(Names.EVERYTHING) || grant.isForAnyOf(groups);
   }
@@ -36,7 +41,7 @@ public record Inviter(String name, List<String> groups) {
         .forEach(
             account -> {
               Principal engineer = account.principal();
-              Inviter desk = account.enrolment().flatMap(Enrolment::inviter).orElse(null);
+              Inviter desk = account.inviter().orElse(null);
               Account old = before.accounts().get(engineer.name());
               if (desk != null && old != null) {
                 Collection<Grant> grants = engineer.equals(old.principal()) ? edited : all;
@@ -45,19 +50,23 @@ public record Inviter(String name, List<String> groups) {
             });
   }
 
-  /** The same for one engineer, whose record is to become this. */
-  public static void checkNoGain(Account old, Principal engineer, Estate estate) {
-    old.enrolment()
-        .flatMap(Enrolment::inviter)
-        .ifPresent(
-            desk ->
-                desk.checkGain(
-                    old.principal(),
-                    engineer,
-                    estate.policy().grants().values(),
-                    estate,
-                    estate,
-                    new OnJunos(estate)));
+  /** Whether this one engineer would, if its record became that. */
+  public static boolean gains(Account old, Principal engineer, Estate before, Estate after) {
+    try {
+      old.inviter()
+          .ifPresent(
+              desk ->
+                  desk.checkGain(
+                      old.principal(),
+                      engineer,
+                      after.policy().grants().values(),
+                      before,
+                      after,
+                      new OnJunos(after)));
+      return false;
+    } catch (Refused _) {
+      return true;
+    }
   }
 
   private void checkGain(

@@ -64,6 +64,13 @@ public record LocalLock(
     return new LocalLock(own, device, by, atMs, markIndex, some);
   }
 
+  /** The lock on the name that its engineer has now. */
+  LocalLock passedTo(Principal renamed, long markIndex) {
+    Subject heir = Subject.principal(renamed.name());
+    long own = numberOf(by.subject().id(), Long.toString(atMs), heir.id());
+    return new LocalLock(own, heir, by, atMs, markIndex, Optional.empty());
+  }
+
   public static boolean canBeOn(Subject subject) {
     return subject.kind() == Subject.Kind.PRINCIPAL || subject.kind() == Subject.Kind.DEVICE;
   }

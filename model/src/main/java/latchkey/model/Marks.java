@@ -299,6 +299,22 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
     return standing != null && index < standing.revokedAt();
   }
 
+  /** Notes that these principals have left their names. See {@link FormerNames}. */
+  public Marks withLeft(List<Principal> left, long index) {
+    if (left.isEmpty()) {
+      return this;
+    }
+    var table = standings.edit();
+    left.stream()
+        .flatMap(FormerNames::idsFor)
+        .forEach(id -> table.put(id, new Standing(id, index, 0)));
+    return new Marks(horizon, table.done(), credentials);
+  }
+
+  public FormerNames formerNames() {
+    return new FormerNames(this);
+  }
+
   public boolean isRevokedForGood(Subject key) {
     Standing standing = standings.get(key.id());
     return standing != null && standing.revokedAt() == FOR_GOOD;
@@ -313,6 +329,7 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
     standings
         .values()
         .filter(standing -> standing.lockedAt() == 0 && standing.revokedAt() <= later)
+        .filter(standing -> !formerNames().isUnderALock(standing))
         .forEach(standing -> table.remove(standing.subjectId()));
     return new Marks(later, table.done(), credentials.after(later));
   }

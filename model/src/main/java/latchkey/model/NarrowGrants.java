@@ -1,5 +1,7 @@
 package latchkey.model;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -45,10 +47,16 @@ final class NarrowGrants {
       devices.add(
           grant, grant.devices(), listsNone ? grant.allDeviceGroups() : grant.deviceGroups());
     }
+    Map<String, Grant> byName = grants.stream().collect(toMap(Grant::name, it -> it));
     edges =
         grants.stream()
-            .map(Grant::conditions)
-            .flatMapToLong(it -> LongStream.of(it.fromMs(), it.untilMs()))
+            .flatMapToLong(
+                it ->
+                    LongStream.of(
+                        it.conditions().fromMs(),
+                        it.request().isPresent()
+                            ? Requests.untilMs(it, byName)
+                            : it.conditions().untilMs()))
             .sorted()
             .distinct()
             .toArray();

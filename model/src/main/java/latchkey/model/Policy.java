@@ -91,6 +91,7 @@ public final class Policy {
     }
     return grant.request().isEmpty()
         || (!grant.lacksApproval()
+            && occasion.timeMs() < Requests.untilMs(grant, grants)
             && Requests.ruleOf(grant, grants)
                 .filter(it -> it.covers(principal, device) && it.conditions().holdOn(occasion))
                 .isPresent());

@@ -13,7 +13,7 @@ import latchkey.model.AccessRequest.State;
  * What one principal may ask for, approve and deny. A request is kept as a grant, which gives
  * nothing until it is approved.
  */
-public record Requests(Policy policy, Principal caller) {
+public record Requests(Estate estate, Principal caller) {
   private static final long LAPSES_AFTER_MS = Duration.ofDays(1).toMillis();
   private static final long LISTED_FOR_MS = Duration.ofDays(7).toMillis();
 
@@ -23,13 +23,21 @@ public record Requests(Policy policy, Principal caller) {
   private static final int MOST_OF_ONE_PRINCIPAL = 20;
   private static final int MOST_DROPPED_AT_ONCE = 100;
 
-  /** Its state in a word. Time alone makes one lapsed or expired. */
-  public static String stateOf(Grant asked, long nowMs) {
+  /** Its state in a word. An approval is suspended while its grant does not cover its author. */
+  public String stateOf(Grant asked, long nowMs) {
     return switch (of(asked).state()) {
       case PENDING -> isOpen(asked, nowMs) ? "pending" : "lapsed";
-      case APPROVED -> isOpen(asked, nowMs) ? "approved" : "expired";
-      case DENIED -> "denied";
+      case APPROVED ->
+          !isOpen(asked, nowMs) ? "expired" : isCovered(asked) ? "approved" : "suspended";
+      case DENIED -> of(asked).approvedAtMs() == 0 ? "denied" : "ended";
     };
+  }
+
+  /** When it lapses, runs out or was denied. */
+  public long endMs(Grant asked) {
+    return of(asked).state() == State.PENDING
+        ? of(asked).requestedAtMs() + LAPSES_AFTER_MS
+        : untilMs(asked, grants());
   }
 
   /** The caller's own, and those that it may decide or read, the newest first. */
@@ -42,13 +50,16 @@ public record Requests(Policy policy, Principal caller) {
   public Grant ask(
       String id, String role, List<Device> devices, long durationMs, String reason, long nowMs) {
     Grant rule =
-        policy.grants().values().stream()
+        grants().values().stream()
             .filter(it -> it.onRequest().isPresent() && it.role().equals(role))
             .filter(it -> !it.conditions().haveEndedAt(nowMs))
             .filter(it -> it.covers(caller) && devices.stream().allMatch(it::covers))
             .max(
                 Comparator.comparing((Grant it) -> durationMs <= longestMs(it))
+                    .thenComparing(this::hasAnotherApprover)
                     .thenComparing(it -> it.conditions().holdAt(nowMs))
+                    .thenComparing(it -> it.conditions().holdAt(nowMs + durationMs))
+                    .thenComparing(it -> it.conditions().fromAddresses().isEmpty())
                     .thenComparingLong(Requests::longestMs))
             .orElseThrow(
                 () ->
@@ -60,16 +71,8 @@ public record Requests(Policy policy, Principal caller) {
           "The grant %s allows requests of 1s to %s."
               .formatted(rule.name(), Settings.spellDuration(longestMs(rule))));
     }
-    if (all()
-            .filter(it -> isOwn(it) && (isOpen(it, nowMs) || nowMs - endMs(it) < COUNTED_FOR_MS))
-            .count()
-        >= MOST_OF_ONE_PRINCIPAL) {
-      throw new Refused(
-          Refusal.CONFLICT,
-          "You have %d requests that are open, or ended less than a minute ago."
-              .formatted(MOST_OF_ONE_PRINCIPAL));
-    }
-    var request = new AccessRequest(rule.name(), reason, durationMs, nowMs, State.PENDING, "");
+    checkRoom(nowMs);
+    var request = new AccessRequest(rule.name(), reason, durationMs, nowMs, State.PENDING, "", 0);
     List<String> names = devices.stream().map(Device::name).toList();
     return grant(id, role, List.of(caller.name()), names, 0, request);
   }
@@ -82,14 +85,20 @@ public record Requests(Policy policy, Principal caller) {
           Refusal.NOT_ADMIN,
           isOwn(asked)
               ? "Nobody approves their own request."
-              : "You are no approver of the grant " + of(asked).under() + ".");
+              : isAnApprover(asked)
+                  ? "You invited its author, and so may know the password. Somebody else must approve."
+                  : "You are no approver of the grant " + of(asked).under() + ".");
     }
     if (of(asked).state() != State.PENDING || !isOpen(asked, nowMs)) {
       throw decidedAlready(asked, nowMs);
     }
-    long untilMs = nowMs + of(asked).durationMs();
-    Conditions ofRule = ruleOf(asked, policy.grants()).orElseThrow().conditions();
-    return decided(asked, State.APPROVED, ofRule.haveEndedAt(untilMs) ? ofRule.untilMs() : untilMs);
+    Grant rule = ruleOf(asked, grants()).orElseThrow();
+    if (!isCovered(asked) || rule.conditions().haveEndedAt(nowMs)) {
+      throw new Refused(
+          Refusal.CONFLICT, "The grant " + rule.name() + " no longer lets its author ask.");
+    }
+    long untilMs = Math.min(nowMs + of(asked).durationMs(), latestEndMs(rule, nowMs));
+    return decided(asked, State.APPROVED, nowMs, untilMs);
   }
 
   /** Also ends one that was approved. */
@@ -102,7 +111,7 @@ public record Requests(Policy policy, Principal caller) {
     if (!isOpen(asked, nowMs)) {
       throw decidedAlready(asked, nowMs);
     }
-    return decided(asked, State.DENIED, nowMs);
+    return decided(asked, State.DENIED, of(asked).approvedAtMs(), nowMs);
   }
 
   /** What a new request makes way for: anybody's that ended long ago, and the caller's oldest. */
@@ -112,9 +121,32 @@ public record Requests(Policy policy, Principal caller) {
             .filter(this::isOwn)
             .sorted(Comparator.comparingLong(it -> -endMs(it)))
             .skip(MOST_OF_ONE_PRINCIPAL - 1)
-            .filter(it -> !isOpen(it, nowMs));
+            .filter(it -> !counts(it, nowMs));
     Stream<Grant> old = all().filter(it -> endMs(it) + LISTED_FOR_MS < nowMs);
     return Stream.concat(own, old).distinct().limit(MOST_DROPPED_AT_ONCE);
+  }
+
+  /** Requests that are sent together do not see each other until the directory takes them. */
+  void checkRoomFor(Edit edit) {
+    if (edit instanceof Edit.PutGrant(Grant grant)) {
+      grant
+          .request()
+          .filter(it -> it.state() == State.PENDING)
+          .ifPresent(it -> checkRoom(it.requestedAtMs()));
+    }
+  }
+
+  private void checkRoom(long nowMs) {
+    if (all().filter(it -> isOwn(it) && counts(it, nowMs)).count() >= MOST_OF_ONE_PRINCIPAL) {
+      throw new Refused(
+          Refusal.CONFLICT,
+          "You have %d requests that are open, or ended less than a minute ago."
+              .formatted(MOST_OF_ONE_PRINCIPAL));
+    }
+  }
+
+  private boolean counts(Grant asked, long nowMs) {
+    return nowMs - endMs(asked) < COUNTED_FOR_MS;
   }
 
   /** The directory's check of what a server has planned, against the newest rights. */
@@ -125,17 +157,16 @@ public record Requests(Policy policy, Principal caller) {
 
   private boolean allow(Edit edit) {
     return switch (edit) {
-      case Edit.RemoveGrant(String name) ->
-          !policy.grants().containsKey(name) || stored(name).isPresent();
+      case Edit.RemoveGrant(String name) -> !grants().containsKey(name) || stored(name).isPresent();
       case Edit.PutGrant(Grant asked) when asked.request().isPresent() ->
           switch (of(asked).state()) {
             case PENDING ->
                 isOwn(asked)
-                    && !policy.grants().containsKey(asked.name())
-                    && ruleOf(asked, policy.grants()).filter(it -> it.covers(caller)).isPresent();
+                    && !grants().containsKey(asked.name())
+                    && ruleOf(asked, grants()).filter(it -> it.covers(caller)).isPresent();
             case APPROVED ->
                 stored(asked.name())
-                    .filter(it -> of(it).state() == State.PENDING && mayApprove(it))
+                    .filter(it -> of(it).state() == State.PENDING && isAnApprover(it))
                     .isPresent();
             case DENIED -> stored(asked.name()).filter(this::mayDeny).isPresent();
           };
@@ -164,11 +195,11 @@ public record Requests(Policy policy, Principal caller) {
   }
 
   private Stream<Grant> all() {
-    return policy.grants().values().stream().filter(it -> it.request().isPresent());
+    return grants().values().stream().filter(it -> it.request().isPresent());
   }
 
   private Optional<Grant> stored(String id) {
-    return Optional.ofNullable(policy.grants().get(id)).filter(it -> it.request().isPresent());
+    return Optional.ofNullable(grants().get(id)).filter(it -> it.request().isPresent());
   }
 
   private Grant find(String id) {
@@ -180,20 +211,35 @@ public record Requests(Policy policy, Principal caller) {
     return asked.principals().contains(caller.name());
   }
 
+  /** Whoever invited its author may be its author. */
   public boolean mayApprove(Grant asked) {
+    return isAnApprover(asked)
+        && authorOf(asked)
+            .flatMap(Account::inviter)
+            .filter(it -> it.name().equals(caller.name()))
+            .isEmpty();
+  }
+
+  private boolean isAnApprover(Grant asked) {
     return !isOwn(asked)
-        && ruleOf(asked, policy.grants()).filter(it -> it.isApprovedBy(caller)).isPresent();
+        && ruleOf(asked, grants()).filter(it -> it.isApprovedBy(caller)).isPresent();
   }
 
   private boolean mayDeny(Grant asked) {
-    return isOwn(asked) || mayApprove(asked) || Need.REVOKE.isMetBy(caller);
+    return isOwn(asked) || isAnApprover(asked) || Need.REVOKE.isMetBy(caller);
   }
 
-  private Grant decided(Grant asked, State state, long untilMs) {
+  private Grant decided(Grant asked, State state, long approvedAtMs, long untilMs) {
     AccessRequest old = of(asked);
     var request =
         new AccessRequest(
-            old.under(), old.reason(), old.durationMs(), old.requestedAtMs(), state, caller.name());
+            old.under(),
+            old.reason(),
+            old.durationMs(),
+            old.requestedAtMs(),
+            state,
+            caller.name(),
+            approvedAtMs);
     return grant(asked.name(), asked.role(), asked.principals(), asked.devices(), untilMs, request);
   }
 
@@ -217,18 +263,49 @@ public record Requests(Policy policy, Principal caller) {
         Optional.of(request));
   }
 
-  private static Refused decidedAlready(Grant asked, long nowMs) {
+  private Refused decidedAlready(Grant asked, long nowMs) {
     return new Refused(Refusal.CONFLICT, "The request is " + stateOf(asked, nowMs) + " already.");
   }
 
-  private static boolean isOpen(Grant asked, long nowMs) {
+  private boolean isOpen(Grant asked, long nowMs) {
     return of(asked).state() != State.DENIED && nowMs < endMs(asked);
   }
 
-  private static long endMs(Grant asked) {
-    return of(asked).state() == State.PENDING
-        ? of(asked).requestedAtMs() + LAPSES_AFTER_MS
-        : asked.conditions().untilMs();
+  /** A rule that is tightened binds the approvals that are running. */
+  static long untilMs(Grant asked, Map<String, Grant> grants) {
+    long ownMs = asked.conditions().untilMs();
+    long approvedAtMs = of(asked).approvedAtMs();
+    return ruleOf(asked, grants)
+        .filter(_ -> approvedAtMs != 0)
+        .map(rule -> Math.min(ownMs, latestEndMs(rule, approvedAtMs)))
+        .orElse(ownMs);
+  }
+
+  private static long latestEndMs(Grant rule, long approvedAtMs) {
+    long endMs = approvedAtMs + longestMs(rule);
+    return rule.conditions().haveEndedAt(endMs) ? rule.conditions().untilMs() : endMs;
+  }
+
+  private Map<String, Grant> grants() {
+    return estate.policy().grants();
+  }
+
+  private Optional<Account> authorOf(Grant asked) {
+    return asked.principals().stream().findFirst().map(estate.accounts()::get);
+  }
+
+  private boolean isCovered(Grant asked) {
+    return ruleOf(asked, grants())
+        .flatMap(rule -> authorOf(asked).map(Account::principal).filter(rule::covers))
+        .isPresent();
+  }
+
+  private boolean hasAnotherApprover(Grant rule) {
+    return estate
+        .accounts()
+        .values()
+        .map(Account::principal)
+        .anyMatch(it -> rule.isApprovedBy(it) && !it.name().equals(caller.name()));
   }
 
   private static long longestMs(Grant rule) {

@@ -2,6 +2,7 @@ package latchkey.model;
 
 import java.util.Collections;
 import java.util.List;
+import latchkey.wire.Feature;
 
 /** What one job's sync may do. Whatever else its engineers have, an admin gave them. */
 public record SyncScope(Principal job, Policy policy) {
@@ -26,7 +27,8 @@ public record SyncScope(Principal job, Policy policy) {
         || !groupsFromAnAdmin(engineer).isEmpty();
   }
 
-  boolean allows(Edit edit, Estate estate) {
+  /** Each edit is judged by itself, since a large change comes in pieces. */
+  public boolean allows(Edit edit, Estate estate, int level) {
     return switch (edit) {
       case Edit.RemovePrincipal(String name) -> {
         Account old = estate.accounts().get(name);
@@ -37,7 +39,10 @@ public record SyncScope(Principal job, Policy policy) {
         yield keeps(engineer)
             && (old == null || keeps(old.principal()))
             && (!hasMoreThanItGives(engineer)
-                || (old != null && onlyRetains(old.principal(), engineer)));
+                || (old != null && onlyRetains(old.principal(), engineer))
+                || (old != null
+                    && Feature.FORMER_NAMES.isOnAt(level)
+                    && inheritsNoGrant(old.principal(), engineer)));
       }
       default -> false;
     };
@@ -47,5 +52,14 @@ public record SyncScope(Principal job, Policy policy) {
     return engineer.equals(old.with(engineer.groups(), engineer.sso(), engineer.synced()))
         && old.groups().containsAll(groupsFromAnAdmin(engineer))
         && (engineer.sso().isEmpty() || engineer.sso().equals(old.sso()));
+  }
+
+  /**
+   * It is somebody else, whose coming strikes the name from grants, or nobody can sign on as it.
+   */
+  private boolean inheritsNoGrant(Principal old, Principal engineer) {
+    return !engineer.isPrivileged()
+        && groupsFromAnAdmin(engineer).isEmpty()
+        && (engineer.sso().isEmpty() || !EstateEditor.isTheSame(old, engineer));
   }
 }

@@ -9,6 +9,8 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
 import latchkey.feed.Sample;
+import latchkey.wire.Bytes;
+import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -112,7 +114,7 @@ class ChangeWindowsTest {
 
     put(as("bob").deny("q", NOW + 9));
     assertThat(has("ann", "d1", NOW + 8)).as("by a clock that is behind").isFalse();
-    assertThatThrownBy(() -> as("bob").approve("q", NOW + 9)).hasMessageContaining("denied");
+    assertThatThrownBy(() -> as("bob").approve("q", NOW + 9)).hasMessageContaining("ended");
   }
 
   @Test
@@ -177,12 +179,89 @@ class ChangeWindowsTest {
             "desk", Principal.Kind.JOB, List.of("noc"), false, List.of(AdminRight.INVITE), NONE);
     edit(new Edit.PutPrincipal(desk), engineer("bob"), engineer("eve"));
 
-    Authority.of(estate, "desk").checkMayInvite(principal("ann"));
-    assertThatThrownBy(() -> Authority.of(estate, "desk").checkMayInvite(principal("bob")))
+    Authority.of(estate, "desk").checkMayInvite(principal("ann"), Level.NEWEST);
+    assertThatThrownBy(
+            () -> Authority.of(estate, "desk").checkMayInvite(principal("bob"), Level.NEWEST))
         .hasMessageContaining("approves requests");
     var sync = new SyncScope(desk, estate.policy());
     assertThat(Stream.of("bob", "eve").map(it -> sync.hasMoreThanItGives(principal(it))))
         .containsExactly(true, false);
+  }
+
+  @Test
+  void aShorterLongestBindsPendingAndRunningRequests() {
+    offer("bob");
+    put(ask("running", NOW));
+    put(as("bob").approve("running", NOW));
+    put(ask("pending", NOW));
+    put(rule("night", 5000, "bob"));
+    put(as("bob").approve("pending", NOW));
+    assertThat(Stream.of(4999, 5000).map(ms -> has("ann", "d1", NOW + ms)))
+        .containsExactly(true, false);
+    assertThat(estate.policy().periodOf(NOW + 4999))
+        .isLessThan(estate.policy().periodOf(NOW + 5000));
+    assertThat(as("ann").visible().map(it -> as("ann").stateOf(it, NOW + 5000)))
+        .containsOnly("expired");
+  }
+
+  @Test
+  void neitherWithdrawingNorAskingTogetherPassesTheBound() {
+    offer("bob");
+    Grant together = ask("together", NOW);
+    for (int n = 0; n < 20; n++) {
+      put(ask("q" + n, NOW));
+      put(as("ann").deny("q" + n, NOW));
+    }
+    assertThat(as("ann").outdated(NOW + 1)).isEmpty();
+    assertThatThrownBy(
+            () ->
+                Authority.of(estate, "ann")
+                    .checkMayEdit(Stream.of(new Edit.PutGrant(together)), Marks.NONE, Level.NEWEST))
+        .hasMessageContaining("20 requests");
+  }
+
+  @Test
+  void aRequestGoesUnderAGrantThatSomebodyElseApproves() {
+    offer("bob");
+    put(rule("team", 8 * HOUR, "ann"));
+    assertThat(ask("q", NOW).request().orElseThrow().under()).isEqualTo("night");
+  }
+
+  @Test
+  void aRequestDoesNotBarTheHelpDesk() {
+    offer("bob");
+    edit(desk("desk"));
+    put(ask("q", NOW));
+    assertThat(Authority.of(estate, "desk").againstInviting(principal("ann"), Level.NEWEST))
+        .isNull();
+  }
+
+  @Test
+  void nobodyBothInvitesAndApprovesAnEngineerButTheirNamesNextHolderMayApprove() {
+    edit(
+        desk("lead"),
+        new Edit.PutEnrolment(
+            "ann",
+            new Enrolment(
+                Passwords.DECOY,
+                new Bytes(new byte[1]),
+                1,
+                Optional.of(new Inviter("lead", List.of("noc"))))));
+    offer("lead");
+    put(ask("q", NOW));
+    assertThatThrownBy(
+            () -> Authority.of(estate, "lead").checkMayInvite(principal("bob"), Level.NEWEST))
+        .hasMessageContaining("whose requests you approve");
+    assertThatThrownBy(() -> as("lead").approve("q", NOW)).hasMessageContaining("You invited");
+    edit(new Edit.RemovePrincipal("lead"), engineer("lead"));
+    offer("lead");
+    assertThat(as("lead").approve("q", NOW).lacksApproval()).isFalse();
+  }
+
+  private static Edit desk(String name) {
+    return new Edit.PutPrincipal(
+        new Principal(
+            name, Principal.Kind.JOB, List.of("noc"), false, List.of(AdminRight.INVITE), NONE));
   }
 
   private Stream<String> whoMaySave(Grant grant) {
@@ -191,19 +270,22 @@ class ChangeWindowsTest {
   }
 
   private void offer(String... approvers) {
-    var onRequest = Optional.of(new OnRequest(List.of(approvers), NONE, 2 * HOUR));
-    put(
-        new Grant(
-            "night",
-            List.of("noc"),
-            List.of("core"),
-            "r",
-            NONE,
-            NONE,
-            NONE,
-            Conditions.NONE,
-            onRequest,
-            Optional.empty()));
+    put(rule("night", 2 * HOUR, approvers));
+  }
+
+  private static Grant rule(String name, long longestMs, String... approvers) {
+    var onRequest = Optional.of(new OnRequest(List.of(approvers), NONE, longestMs));
+    return new Grant(
+        name,
+        List.of("noc"),
+        List.of("core"),
+        "r",
+        NONE,
+        NONE,
+        NONE,
+        Conditions.NONE,
+        onRequest,
+        Optional.empty());
   }
 
   private Grant ask(String id, long nowMs) {
@@ -211,7 +293,7 @@ class ChangeWindowsTest {
   }
 
   private Requests as(String name) {
-    return new Requests(estate.policy(), principal(name));
+    return new Requests(estate, principal(name));
   }
 
   private Principal principal(String name) {
@@ -227,7 +309,7 @@ class ChangeWindowsTest {
   }
 
   private void edit(Edit... edits) {
-    var editor = new EstateEditor(estate);
+    var editor = new EstateEditor(estate, Level.NEWEST);
     List.of(edits).forEach(editor::apply);
     estate = editor.done();
   }

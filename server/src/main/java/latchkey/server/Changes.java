@@ -306,6 +306,17 @@ public final class Changes {
             () ->
                 earlierAnswer(
                     new Proposal.SwitchOn(origin, core.around.random().nextLong(), 1), failure))
+        .whenComplete(
+            (_, told) -> {
+              if (told != null) {
+                Refused refused = Refused.in(told);
+                core.auditRefusal(
+                    Optional.of(by),
+                    refused == null ? Refusal.INVALID : refused.refusal(),
+                    "change",
+                    fields);
+              }
+            })
         .thenCompose(
             saved -> audited(completedFuture(saved), Stake.CHANGE, Optional.of(by), fields));
   }

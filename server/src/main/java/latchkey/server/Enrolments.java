@@ -129,7 +129,8 @@ public final class Enrolments {
           Refusal.UNKNOWN_SUBJECT,
           "There is no engineer " + name + ". Apply a principal of kind engineer first.");
     }
-    Authority.of(now.view().estate(), by.principal()).checkMayInvite(account.principal());
+    Authority.of(now.view().estate(), by.principal())
+        .checkMayInvite(account.principal(), now.view().level());
     if (core.localLocks().holds(name) || now.view().marks().lockOn(Subject.principal(name)) != 0) {
       throw new Refused(Refusal.CONFLICT, name + " is locked. Unlock first.");
     }
@@ -176,7 +177,8 @@ public final class Enrolments {
 
   private CompletableFuture<?> announce(Invitation invitation, String[] fields) {
     try {
-      invitation.checkOpen(core.view().estate(), core.view().marks(), core.lease.timeMs());
+      invitation.checkOpen(
+          core.view().estate(), core.view().marks(), core.view().level(), core.lease.timeMs());
     } catch (Refused closed) {
       // The directory refuses it, or has it already.
       return CompletableFuture.completedFuture(null);
@@ -225,7 +227,8 @@ public final class Enrolments {
     return present()
         .thenApply(
             now -> {
-              invitation.checkOpen(now.view().estate(), now.view().marks(), now.timeMs());
+              invitation.checkOpen(
+                  now.view().estate(), now.view().marks(), now.view().level(), now.timeMs());
               invitation.checkClearOf(core.localLocks());
               return invitation;
             });

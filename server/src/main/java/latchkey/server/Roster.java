@@ -24,6 +24,7 @@ import latchkey.model.Estate;
 import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.Lineages;
+import latchkey.model.Marks;
 import latchkey.model.Need;
 import latchkey.model.Place;
 import latchkey.model.Refusal;
@@ -52,10 +53,14 @@ public final class Roster {
    */
   public record Page(List<Part> parts, SortedSet<String> unanswered, String next) {
     /** Without the rows that may be anybody's, which can name any device. */
-    Page onlyOf(String principal) {
+    Page onlyOf(String principal, Marks marks) {
+      // Who held the name before the horizon is not known.
+      long heldFrom = Math.max(marks.horizon(), marks.formerNames().vacatedAt(principal));
       Predicate<Line> own = line -> line.user().equals(principal);
       return new Page(
-          parts.stream().map(it -> new Part(it.region(), it.page().keeping(own))).toList(),
+          parts.stream()
+              .map(it -> new Part(it.region(), it.page().keeping(own).signedInFrom(heldFrom)))
+              .toList(),
           unanswered,
           next);
     }
@@ -145,7 +150,7 @@ public final class Roster {
                   .call(() -> atLatest(ask, LIST_ATTEMPTS))
                   .whenComplete((_, _) -> ownPages.leave());
             })
-        .thenApply(page -> page.onlyOf(by.principal()));
+        .thenApply(page -> page.onlyOf(by.principal(), core.view().marks()));
   }
 
   /**

@@ -145,7 +145,15 @@ class SampleScenarios {
     var offer = new OnRequest(List.of("admin"), List.of("leads"), 60_000);
     save(grant("offer", window, Optional.of(offer), Optional.empty()));
     for (AccessRequest.State state : AccessRequest.State.values()) {
-      var request = new AccessRequest("offer", "a fault", 60_000, nowMs, state, "admin");
+      var request =
+          new AccessRequest(
+              "offer",
+              "a fault",
+              60_000,
+              nowMs,
+              state,
+              "admin",
+              state == AccessRequest.State.APPROVED ? nowMs : 0);
       save(grant("asked", window, Optional.empty(), Optional.of(request)));
     }
   }
@@ -153,7 +161,9 @@ class SampleScenarios {
   @Test
   void aLargeChangeNamesItsRecords() {
     var footprint =
-        new Footprint(Stream.of(Footprint.Kind.values()).map(Footprint.Named::many).toList());
+        new Footprint(
+            Stream.of(Footprint.Kind.values()).map(Footprint.Named::many).toList(),
+            List.of(new Footprint.Named(Footprint.Kind.PRINCIPAL, "admin")));
     var directory = new DirectoryClient(west.server().around());
     var origin = new Proposal.Origin(Population.adminSignIn(), Digest.of("id"), Digest.of("edits"));
     directory.propose(

@@ -24,6 +24,8 @@ import latchkey.model.Principal;
 import latchkey.model.SsoIdentity;
 import latchkey.model.Subject;
 import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.Desk;
+import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Recovery;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.SignOn;
@@ -123,6 +125,53 @@ class SingleSignOnTest {
     assertThat(west.apply(engineer(ERIN, "e-2"))).isEqualTo(SAVED);
     world.runFor(ofSeconds(2));
     assertThat(west.run(shell, "show version")).isEqualTo(REVOKED);
+  }
+
+  @Test
+  void aRenameRevivesNoProof() {
+    World world = withErin(1);
+    var west = world.region(WEST);
+    var held = SignOn.provenAt(west.server(), "e-1");
+    west.revoke(ERIN);
+    assertThat(west.apply(new Edit.RemovePrincipal(ERIN), engineer("erica", "e-1")))
+        .isEqualTo(SAVED);
+    assertThat(held.spendAt(west.server(), "a").await()).isEqualTo(REVOKED);
+    assertThat(SignOn.provenAt(west.server(), "e-1").spendAt(west.server(), "b").await())
+        .isEqualTo(SIGNED_IN);
+  }
+
+  @InWorlds
+  void aLocalLockFollowsARenameThatItsRegionHadNotHeardOf(long seed) {
+    World world = withErin(seed);
+    var east = world.region(EAST);
+    world.runFor(ofSeconds(2));
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(10));
+    assertThat(east.apply(new Edit.RemovePrincipal(ERIN), engineer("erica", "e-1")))
+        .isEqualTo(SAVED);
+    world
+        .history()
+        .lockHere(Subject.principal(ERIN), Population.adminSignIn(), WEST)
+        .sendTo(world.region(WEST).server())
+        .awaitYes();
+    world.heal();
+    world.runFor(ofSeconds(15));
+    assertThat(SignOn.provenAt(east.server(), "e-1").spendAt(east.server(), "a").await())
+        .isEqualTo(LOCKED);
+  }
+
+  @Test
+  void theHeirOfANameIsShownOnlyItsOwnLogins() {
+    World world = withErin(1);
+    var west = world.region(WEST);
+    west.logIn(
+        SignOn.provenAt(west.server(), "e-1").spendAt(west.server(), "a").awaitYes(), ROUTER);
+    assertThat(west.apply(new Edit.RemovePrincipal(ERIN), engineer(ERIN, "e-2"))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    var heir = SignOn.provenAt(west.server(), "e-2").spendAt(west.server(), "b").awaitYes();
+    west.logIn(heir, ROUTER);
+    var page = new Desk(west.server(), heir.credential(), west.server().audit()).ownLogins();
+    assertThat(page.parts()).flatExtracting(it -> it.page().logins()).hasSize(1);
   }
 
   private static World withErin(long seed) {

@@ -34,6 +34,8 @@ import latchkey.directory.Locks;
 import latchkey.feed.View;
 import latchkey.model.Authority;
 import latchkey.model.Digest;
+import latchkey.model.Edit;
+import latchkey.model.Estate;
 import latchkey.model.Inviter;
 import latchkey.model.LocalLock;
 import latchkey.model.Need;
@@ -45,6 +47,7 @@ import latchkey.model.Subject;
 import latchkey.server.Broker;
 import latchkey.server.LocalLocking;
 import latchkey.server.api.EstateEdits.Editing;
+import latchkey.server.api.EstateEdits.IfLate;
 import latchkey.server.api.EstateEdits.Planned;
 import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
@@ -173,6 +176,7 @@ final class ChangeEndpoints implements AutoCloseable {
         call,
         new Editing(
             request.namesOnlyDevices() ? Need.EDIT_DEVICES : Need.ADMIN,
+            IfLate.ANY_CHANGE,
             requestId,
             content,
             request.dryRun(),
@@ -183,17 +187,14 @@ final class ChangeEndpoints implements AutoCloseable {
               plan.checkMoves();
               var authority = Authority.of(view.estate(), by.principal());
               if (request.dryRun()) {
-                // The directory checks these of a real change, once it knows it to be no retry.
-                authority.checkMayEdit(plan.edits().stream(), view.marks());
-                ChangeRules.checkAnAdminRemains(
-                    new View(view.index() + 1, view.level(), plan.after(), view.marks(), Map.of()));
-                Inviter.checkNoneGains(view.estate(), plan.after());
+                checkAsTheDirectory(ground, plan.edits(), plan.after());
               }
               Diff diff =
                   authority.meets(Need.READ)
                       ? plan.diff(view.marks())
                       : plan.diffWithoutPolicy(view.marks());
-              return new Planned(plan.edits(), plan.footprint(), diff, plan.auditRecords());
+              return new Planned(
+                  plan.edits(), plan.footprint(view.level()), diff, plan.auditRecords());
             }));
   }
 
@@ -206,6 +207,7 @@ final class ChangeEndpoints implements AutoCloseable {
         call,
         new Editing(
             Need.SYNC,
+            IfLate.A_CHANGE_OF_ITS_RECORDS,
             Specs.requestId(request.requestId()),
             Digest.of(body.getMessageDigest().digest()),
             request.dryRun(),
@@ -215,9 +217,22 @@ final class ChangeEndpoints implements AutoCloseable {
               if (!caller.equals(request.job())) {
                 ground.authority().require(Need.ADMIN);
               }
-              var plan = new SyncPlan(request, view.estate(), mayBeLocked(view, ground.local()));
+              var plan = new SyncPlan(request, view, mayBeLocked(view, ground.local()));
+              if (request.dryRun()) {
+                checkAsTheDirectory(ground, plan.edits(), plan.after());
+              }
               return new Planned(plan.edits(), plan.footprint(), plan.diff(), plan.auditRecords());
             }));
+  }
+
+  /** The directory checks these of a real change, once it knows it to be no retry. */
+  private static void checkAsTheDirectory(
+      EstateEdits.Ground ground, List<Edit> edits, Estate after) {
+    View view = ground.basis().view();
+    ground.authority().checkMayEdit(edits.stream(), view.marks(), view.level());
+    ChangeRules.checkAnAdminRemains(
+        new View(view.index() + 1, view.level(), after, view.marks(), Map.of()));
+    Inviter.checkNoneGains(view.estate(), after);
   }
 
   private static Predicate<String> mayBeLocked(View view, LocalLocking.Listing local) {
@@ -238,6 +253,7 @@ final class ChangeEndpoints implements AutoCloseable {
         call,
         new Editing(
             Need.ADMIN,
+            IfLate.ANY_CHANGE,
             Specs.requestId(request.requestId()),
             Digest.of("reseal"),
             request.dryRun(),

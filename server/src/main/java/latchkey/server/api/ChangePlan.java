@@ -59,6 +59,9 @@ final class ChangePlan {
 
   private static final double SMALL_SHARE = 0.1;
 
+  /** A footprint travels in one log entry. */
+  private static final int MAX_PREMISES = 2000;
+
   private final Estate before;
   private final long moved;
   private final List<Edit> edits = new ArrayList<>();
@@ -131,7 +134,7 @@ final class ChangePlan {
   }
 
   /** The edit of a platform or an upstream bears on the checks of devices and roles too. */
-  Footprint footprint() {
+  Footprint footprint(int level) {
     if (edits.stream()
             .anyMatch(it -> it instanceof Edit.PutPlatform || it instanceof Edit.RemovePlatform)
         || !names(RecordKind.UPSTREAM).isEmpty()) {
@@ -150,7 +153,23 @@ final class ChangePlan {
     if (edits.stream().anyMatch(Edit.PutEnrolment.class::isInstance)) {
       records.add(Footprint.Named.CODE_SECRETS);
     }
-    return new Footprint(records);
+    List<String> inGrants =
+        edits.stream()
+            .flatMap(
+                it ->
+                    it instanceof Edit.PutGrant(Grant grant)
+                        ? grant.namedPrincipals()
+                        : Stream.empty())
+            .distinct()
+            .toList();
+    return inGrants.size() > MAX_PREMISES
+        ? Footprint.EVERYTHING
+        : new Footprint(records)
+            .relyingOn(
+                inGrants.stream()
+                    .map(it -> new Footprint.Named(Footprint.Kind.PRINCIPAL, it))
+                    .toList(),
+                level);
   }
 
   Estate after() {

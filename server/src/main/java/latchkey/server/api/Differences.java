@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -21,7 +22,12 @@ final class Differences {
   private int unchanged;
 
   Differences(Estate before, Estate after, Function<RecordKind, Set<String>> names) {
-    this.names = names;
+    var grants = new LinkedHashSet<>(names.apply(RecordKind.GRANT));
+    // A removal takes its principal out of grants that the change does not name.
+    before.policy().writtenGrants().values().stream()
+        .filter(it -> !it.equals(after.policy().grants().get(it.name())))
+        .forEach(it -> grants.add(it.name()));
+    this.names = kind -> kind == RecordKind.GRANT ? grants : names.apply(kind);
     compare(Shape.PRINCIPAL, before.accounts()::get, after.accounts()::get);
     compare(Shape.PLATFORM, before.platforms()::get, after.platforms()::get);
     compare(Shape.UPSTREAM, before.upstreams()::get, after.upstreams()::get);

@@ -37,8 +37,19 @@ import org.jspecify.annotations.Nullable;
 record EstateEdits(Broker broker, ExecutorService changeWorker) {
   private static final int MAX_PLANS = 5;
 
+  /** What refuses a request that is late, if it was saved since the request was sent. */
+  enum IfLate {
+    /** That may be its sender's second thought. */
+    ANY_CHANGE,
+    /** For kinds that are often late, and that others' edits must not starve. */
+    A_CHANGE_OF_ITS_RECORDS,
+    /** It only takes access away. */
+    NOTHING
+  }
+
   record Editing(
       Need need,
+      IfLate ifLate,
       String requestId,
       Digest content,
       boolean dryRun,
@@ -52,15 +63,21 @@ record EstateEdits(Broker broker, ExecutorService changeWorker) {
 
   CompletableFuture<ChangeReply> edit(Call call, Editing editing) {
     Arrival arrival = Bodies.arrival(call, broker);
-    return ground(call, arrival, editing.need())
+    return ground(call, arrival, editing)
         .thenComposeAsync(ground -> edit(call, arrival, editing, ground, MAX_PLANS), changeWorker);
   }
 
   /** A plan's diff and its errors show the estate, so its admin is judged before it is made. */
-  private CompletableFuture<Ground> ground(Call call, Arrival arrival, Need need) {
+  private CompletableFuture<Ground> ground(Call call, Arrival arrival, Editing editing) {
+    Need need = editing.need();
     return broker
         .changes()
         .latest(arrival)
+        .thenApply(
+            it ->
+                editing.ifLate() == IfLate.NOTHING
+                    ? new Changes.Basis(it.view(), it.view().index())
+                    : it)
         .thenCompose(
             basis ->
                 broker
@@ -143,8 +160,9 @@ record EstateEdits(Broker broker, ExecutorService changeWorker) {
             editing.requestId(),
             editing.content(),
             basis.index(),
-            // Reading a directory makes most syncs late. Edits of devices must not starve them.
-            basis.isLate() && editing.need() != Need.SYNC ? Footprint.EVERYTHING : plan.footprint(),
+            basis.isLate() && editing.ifLate() == IfLate.ANY_CHANGE
+                ? Footprint.EVERYTHING
+                : plan.footprint(),
             plan.edits(),
             plan.auditRecords(),
             call.source())
@@ -164,7 +182,7 @@ record EstateEdits(Broker broker, ExecutorService changeWorker) {
                   || basis.isLate()) {
                 return failedFuture(failure);
               }
-              return ground(call, arrival, editing.need())
+              return ground(call, arrival, editing)
                   .thenComposeAsync(
                       now ->
                           now.basis().view().estate() == view.estate()

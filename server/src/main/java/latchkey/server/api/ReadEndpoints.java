@@ -33,6 +33,7 @@ import latchkey.model.Need;
 import latchkey.model.Principal;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.model.Requests;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.runtime.Throttle;
@@ -243,6 +244,8 @@ final class ReadEndpoints implements AutoCloseable {
   private static Reply whoami(Reader reader) {
     SignIn by = reader.by();
     Principal self = Specs.knownPrincipal(reader.view(), by.principal());
+    var requests = new Requests(reader.view().estate(), self);
+    long nowMs = reader.enforced().timeMs();
     return Bodies.reply(
         new WhoamiReply(
             self.name(),
@@ -257,8 +260,9 @@ final class ReadEndpoints implements AutoCloseable {
             Rows.grants(reader.view().estate(), grant -> grant.covers(self)).stream()
                 .filter(
                     it ->
-                        !it.conditions().haveEndedAt(reader.enforced().timeMs())
-                            && !it.lacksApproval())
+                        it.request().isPresent()
+                            ? requests.stateOf(it, nowMs).equals("approved")
+                            : !it.conditions().haveEndedAt(nowMs))
                 .map(GrantSpecs::of)
                 .toList(),
             reader.view().index(),

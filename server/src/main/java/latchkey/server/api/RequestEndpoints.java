@@ -28,8 +28,10 @@ import latchkey.model.Requests;
 import latchkey.model.Settings;
 import latchkey.model.SignIn;
 import latchkey.server.Broker;
+import latchkey.server.api.EstateEdits.IfLate;
 import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Reply;
+import latchkey.wire.Feature;
 
 /** Requests for a role, and their approval. Each step is a change of the estate. */
 record RequestEndpoints(Broker broker, EstateEdits edits) {
@@ -91,6 +93,7 @@ record RequestEndpoints(Broker broker, EstateEdits edits) {
         call,
         new EstateEdits.Editing(
             Need.SIGNED_IN,
+            action.equals("deny") ? IfLate.NOTHING : IfLate.A_CHANGE_OF_ITS_RECORDS,
             requestId,
             content,
             false,
@@ -114,12 +117,22 @@ record RequestEndpoints(Broker broker, EstateEdits edits) {
     int added = entry.action().equals("add") ? 1 : 0;
     return new EstateEdits.Planned(
         all,
-        new Footprint(
-            List.of(
-                new Footprint.Named(Footprint.Kind.GRANT, grant.name()),
-                new Footprint.Named(Footprint.Kind.GRANT, "of " + grant.principals().getFirst()))),
+        footprintOf(grant, view.level()),
         new Diff(added, 1 - added, 0, 0, List.of(entry), List.of()),
         List.of(auditRecord(action, shown(grant, requests))).iterator());
+  }
+
+  /** Below level 6 the author keeps one person's steps apart, so that the server's count holds. */
+  private static Footprint footprintOf(Grant asked, int level) {
+    var premises =
+        new ArrayList<>(
+            List.of(new Footprint.Named(Footprint.Kind.PRINCIPAL, asked.principals().getFirst())));
+    if (Feature.CHECKED_REQUESTS.isOnAt(level)) {
+      premises.add(
+          new Footprint.Named(Footprint.Kind.GRANT, asked.request().orElseThrow().under()));
+    }
+    return new Footprint(List.of(new Footprint.Named(Footprint.Kind.GRANT, asked.name())))
+        .relyingOn(premises, level);
   }
 
   /** It has no {@code after}, so a restore that replays it drops the request, and revives none. */
@@ -139,7 +152,7 @@ record RequestEndpoints(Broker broker, EstateEdits edits) {
     boolean decided = asked.state() != AccessRequest.State.PENDING;
     return new Requested(
         grant.name(),
-        Requests.stateOf(grant, broker.timeMs()),
+        requests.stateOf(grant, broker.timeMs()),
         grant.principals().getFirst(),
         grant.role(),
         grant.devices(),
@@ -148,7 +161,7 @@ record RequestEndpoints(Broker broker, EstateEdits edits) {
         asked.under(),
         Instant.ofEpochMilli(asked.requestedAtMs()),
         decided ? asked.decidedBy() : null,
-        decided ? Instant.ofEpochMilli(grant.conditions().untilMs()) : null,
+        decided ? Instant.ofEpochMilli(requests.endMs(grant)) : null,
         requests.mayApprove(grant));
   }
 
@@ -157,6 +170,6 @@ record RequestEndpoints(Broker broker, EstateEdits edits) {
   }
 
   private static Requests requestsOf(String caller, View view) {
-    return new Requests(view.estate().policy(), Specs.knownPrincipal(view, caller));
+    return new Requests(view.estate(), Specs.knownPrincipal(view, caller));
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,11 +22,13 @@ import latchkey.api.Diff;
 import latchkey.api.RecordKind;
 import latchkey.api.SyncRequest;
 import latchkey.directory.Footprint;
+import latchkey.feed.View;
 import latchkey.model.Account;
 import latchkey.model.AdminRight;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
+import latchkey.model.FormerNames;
 import latchkey.model.Inviter;
 import latchkey.model.Names;
 import latchkey.model.Principal;
@@ -47,6 +50,7 @@ final class SyncPlan {
       Synced synced, String name, List<String> groups, Optional<SsoIdentity> sso) {}
 
   private final Estate before;
+  private final int level;
   private final SyncScope scope;
   private final boolean givesIdentities;
   private final Predicate<String> mayBeLocked;
@@ -59,21 +63,29 @@ final class SyncPlan {
 
   private final Map<SsoIdentity, String> holders = new HashMap<>();
 
-  /** The names and identities that several people of the list have. */
+  /** By each key of a person, the names that they have or had and that may be locked. */
+  private final Map<String, Set<String>> lockedNames = new HashMap<>();
+
+  /** The ids, names and identities that several people of the list have. */
   private final Set<Object> contested = new HashSet<>();
 
+  private final Estate after;
   private final List<String> revoked;
   private final Differences differences;
 
   /** {@code mayBeLocked} is true of every name while a region's local locks are unknown. */
-  SyncPlan(SyncRequest request, Estate before, Predicate<String> mayBeLocked) {
-    this.before = before;
+  SyncPlan(SyncRequest request, View view, Predicate<String> mayBeLocked) {
+    before = view.estate();
+    level = view.level();
     this.mayBeLocked = mayBeLocked;
     givesIdentities = request.issuer() != null;
     scope = scopeOf(Names.principal(Specs.required(request.job(), "job")));
     Map<Person, Optional<Principal>> people = match(peopleIn(request));
     List<Principal> all = before.accounts().values().map(Account::principal).toList();
     all.forEach(it -> it.sso().ifPresent(identity -> holders.put(identity, it.name())));
+    all.forEach(
+        it -> FormerNames.keysOf(it.synced(), it.sso()).forEach(key -> noteName(key, it.name())));
+    view.marks().formerNames().notes().forEach(it -> noteName(it.key(), it.name()));
     List<Principal> kept = all.stream().filter(scope::keeps).toList();
     Set<String> staying =
         people.values().stream()
@@ -89,11 +101,11 @@ final class SyncPlan {
     people.forEach(
         (person, old) -> old.ifPresentOrElse(it -> update(person, it), () -> add(person)));
 
-    var editor = new EstateEditor(before);
-    edits.forEach(editor::apply);
+    withholdGains();
+    EstateEditor editor = edited();
+    after = editor.done();
     differences =
-        new Differences(
-            before, editor.done(), kind -> kind == RecordKind.PRINCIPAL ? named : Set.of());
+        new Differences(before, after, kind -> kind == RecordKind.PRINCIPAL ? named : Set.of());
     List<Subject> ended = editor.ended().stream().distinct().toList();
     revoked = ended.stream().map(Subject::id).toList();
     checkRevocations(
@@ -104,9 +116,13 @@ final class SyncPlan {
     return edits;
   }
 
+  Estate after() {
+    return after;
+  }
+
   /** It names the job, so a run is overtaken by any later one of that job, and by no other's. */
   Footprint footprint() {
-    var names = new LinkedHashSet<>(List.of(scope.job().name()));
+    var names = new LinkedHashSet<String>();
     for (Edit edit : edits) {
       if (edit instanceof Edit.PutPrincipal(Principal engineer)) {
         names.add(engineer.name());
@@ -114,7 +130,10 @@ final class SyncPlan {
         names.add(name);
       }
     }
-    return new Footprint(Footprint.Named.all(Footprint.Kind.PRINCIPAL, names).toList());
+    var job = new Footprint.Named(Footprint.Kind.PRINCIPAL, scope.job().name());
+    return new Footprint(
+        Stream.concat(Stream.of(job), Footprint.Named.all(Footprint.Kind.PRINCIPAL, names))
+            .toList());
   }
 
   Diff diff() {
@@ -144,10 +163,10 @@ final class SyncPlan {
         Specs.required(request.people(), "people"),
         (given, _) -> {
           Person person = personOf(given, request.issuer());
-          if (person.synced().id().isEmpty() || !seen.add(person.synced())) {
-            throw Refused.invalid("Each person needs an 'id' of their own.");
+          if (person.synced().id().isEmpty()) {
+            throw Refused.invalid("Each person needs an 'id'.");
           }
-          Stream.concat(Stream.of(person.name()), person.sso().stream())
+          Stream.concat(Stream.of(person.synced(), person.name()), person.sso().stream())
               .filter(it -> !seen.add(it))
               .forEach(contested::add);
           people.add(person);
@@ -204,12 +223,19 @@ final class SyncPlan {
             });
     handedOver.keySet().removeIf(contested::contains);
     var matched = new LinkedHashMap<Person, Optional<Principal>>();
-    people.forEach(
-        it ->
-            matched.put(
-                it,
-                Optional.ofNullable(byId.get(it.synced()))
-                    .or(() -> Optional.ofNullable(handedOver.get(it.name())))));
+    for (Person person : people) {
+      Principal known = byId.get(person.synced());
+      boolean isKnownByName =
+          known != null && known.name().equals(person.name()) && !contested.contains(person.name());
+      if (contested.contains(person.synced()) && !isKnownByName) {
+        warn(
+            "People who are left out, because they share an id",
+            person.name() + " (" + person.synced().id() + ")");
+      } else {
+        matched.put(
+            person, Optional.ofNullable(known != null ? known : handedOver.get(person.name())));
+      }
+    }
     return matched;
   }
 
@@ -242,27 +268,54 @@ final class SyncPlan {
       vacated.add(leaver.name());
     } else if (!isBare(leaver.name())) {
       edits.add(new Edit.RemovePrincipal(leaver.name()));
-      edits.add(new Edit.PutPrincipal(bare(leaver.name(), leaver.synced())));
+      var put = new Edit.PutPrincipal(bare(leaver.name(), leaver.synced()));
+      // Below level 6, the rights of one whom a grant names go only at the next run.
+      edits.add(
+          scope.allows(put, before, level)
+              ? put
+              : new Edit.PutPrincipal(leaver.with(List.of(), Optional.empty(), leaver.synced())));
     }
   }
 
   private void add(Person person) {
-    if (isFree(person.name())) {
-      Principal bare = bare(person.name(), Optional.of(person.synced()));
-      named.add(person.name());
-      edits.add(
-          new Edit.PutPrincipal(filled(person, new Account(bare, Optional.empty(), List.of()))));
-    } else {
+    if (!isFree(person)) {
       warn(
           "People who are left out, because their names are taken or not valid",
           person.name().isEmpty() ? person.synced().id() : person.name());
+    } else if (!isLockedUnderAnother(person.name(), person)) {
+      named.add(person.name());
+      edits.add(
+          new Edit.PutPrincipal(filled(person, bare(person.name(), Optional.of(person.synced())))));
     }
+  }
+
+  private void noteName(String key, String name) {
+    if (mayBeLocked.test(name)) {
+      lockedNames.computeIfAbsent(key, _ -> new TreeSet<>()).add(name);
+    }
+  }
+
+  /** Warns if so. */
+  private boolean isLockedUnderAnother(String name, Person person) {
+    Optional<String> other =
+        FormerNames.keysOf(Optional.of(person.synced()), person.sso()).stream()
+            .flatMap(key -> lockedNames.getOrDefault(key, Set.of()).stream())
+            .filter(it -> !it.equals(name))
+            .findFirst();
+    other.ifPresent(
+        it ->
+            warn(
+                "People who get no new name or 'sso', because they may be locked under another name",
+                name + " (" + it + ")"));
+    return other.isPresent();
   }
 
   private void update(Person person, Principal old) {
     named.add(old.name());
     if (!person.name().equals(old.name())) {
-      if (isFree(person.name()) && !mayBeLocked.test(old.name())) {
+      if (isFree(person)
+          && !mayBeLocked.test(old.name())
+          && !isLockedUnderAnother(person.name(), person)) {
         edits.add(new Edit.RemovePrincipal(old.name()));
         old.sso().ifPresent(holders::remove);
         add(person);
@@ -272,34 +325,52 @@ final class SyncPlan {
           "Engineers who keep their old names, because they may be locked, or the new ones are taken or not valid",
           old.name());
     }
-    Principal next = filled(person, requireNonNull(before.accounts().get(old.name())));
+    Principal next = filled(person, old);
     if (!next.equals(old)) {
       edits.add(new Edit.PutPrincipal(next));
     }
   }
 
-  private Principal filled(Person person, Account account) {
-    Principal old = account.principal();
-    Optional<SsoIdentity> sso = identityOf(person, old);
+  private Principal filled(Person person, Principal old) {
+    Principal same = old.with(old.groups(), identityOf(person, old), Optional.of(person.synced()));
     List<String> groups =
         Stream.concat(scope.groupsFromAnAdmin(old).stream(), person.groups().stream()).toList();
-    try {
-      Principal next = old.with(groups, sso, Optional.of(person.synced()));
-      if (!next.equals(old)) {
-        Inviter.checkNoGain(account, next, before);
-      }
-      return next;
-    } catch (Refused _) {
-      warn(
-          "Engineers who get no new group, because they would have over "
-              + Names.MAX_GROUPS
-              + ", or more than the help desk that invited them may give",
-          old.name());
-      return old.with(
-          groups.stream().filter(old.groups()::contains).toList(),
-          sso,
-          Optional.of(person.synced()));
+    return groups.size() > Names.MAX_GROUPS
+        ? withNoNewGroup(same, groups, old)
+        : same.with(groups, same.sso(), same.synced());
+  }
+
+  /** As the directory does, this judges by the help desks that the change leaves. */
+  private void withholdGains() {
+    Estate planned = edited().done();
+    List<Edit> asked = List.copyOf(edits);
+    edits.replaceAll(
+        edit ->
+            edit instanceof Edit.PutPrincipal(Principal next)
+                    && before.accounts().get(next.name()) instanceof Account old
+                    && requireNonNull(planned.accounts().get(next.name())).inviter().isPresent()
+                    && Inviter.gains(old, next, before, planned)
+                ? new Edit.PutPrincipal(withNoNewGroup(next, next.groups(), old.principal()))
+                : edit);
+    if (!edits.equals(asked)) {
+      withholdGains();
     }
+  }
+
+  private Principal withNoNewGroup(Principal next, List<String> groups, Principal old) {
+    warn(
+        "Engineers who get no new group, because they would have over "
+            + Names.MAX_GROUPS
+            + ", or more than the help desk that invited them may give",
+        old.name());
+    return next.with(
+        groups.stream().filter(old.groups()::contains).toList(), next.sso(), next.synced());
+  }
+
+  private EstateEditor edited() {
+    var editor = new EstateEditor(before, level);
+    edits.forEach(editor::apply);
+    return editor;
   }
 
   /** A subject that is no longer this person's alone would let somebody else sign in as them. */
@@ -320,16 +391,25 @@ final class SyncPlan {
           old.name());
     } else if (holders.containsKey(wanted)) {
       warn("Engineers who get no 'sso', because somebody else has their subject", old.name());
-    } else {
+    } else if (!isLockedUnderAnother(old.name(), person)) {
       return person.sso();
     }
     return Optional.empty();
   }
 
-  private boolean isFree(String name) {
-    return !name.isEmpty()
-        && !contested.contains(name)
-        && (before.accounts().get(name) == null || vacated.contains(name));
+  /** A name is taken too while a grant would keep it. */
+  private boolean isFree(Person person) {
+    String name = person.name();
+    if (name.isEmpty()
+        || contested.contains(name)
+        || (before.accounts().get(name) != null && !vacated.contains(name))) {
+      return false;
+    }
+    Optional<Synced> synced = Optional.of(person.synced());
+    return scope.allows(
+        new Edit.PutPrincipal(bare(name, synced).with(List.of(), person.sso(), synced)),
+        before,
+        level);
   }
 
   private boolean isBare(String name) {

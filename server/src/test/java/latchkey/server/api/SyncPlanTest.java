@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -13,18 +14,26 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.api.Diff;
 import latchkey.api.SyncRequest;
+import latchkey.directory.Footprint;
+import latchkey.feed.View;
 import latchkey.model.AdminRight;
 import latchkey.model.Authority;
+import latchkey.model.Conditions;
 import latchkey.model.Device;
 import latchkey.model.Edit;
+import latchkey.model.Enrolment;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
+import latchkey.model.Grant;
+import latchkey.model.Inviter;
 import latchkey.model.Marks;
+import latchkey.model.Passwords;
 import latchkey.model.Platform;
 import latchkey.model.PlatformProfile;
 import latchkey.model.Platforms;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
+import latchkey.model.Role;
 import latchkey.model.SsoIdentity;
 import latchkey.model.Synced;
 import latchkey.server.api.http.Rejection;
@@ -32,6 +41,8 @@ import latchkey.wire.Bytes;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sync follows the list of people, and gains its job nothing that an admin did not give it. */
 class SyncPlanTest {
@@ -40,6 +51,8 @@ class SyncPlanTest {
 
   private final Set<String> locked = new HashSet<>();
   private Estate estate = Estate.EMPTY;
+  private Marks marks = Marks.NONE;
+  private int level = Level.NEWEST;
 
   @BeforeEach
   void addTheJobAndALocalAdmin() {
@@ -259,7 +272,8 @@ class SyncPlanTest {
             new Edit.PutPrincipal(alice.with(List.of(), alice.sso(), Optional.empty())),
             new Edit.PutPrincipal(
                 stored("root").with(List.of(), Optional.empty(), alice.synced())))) {
-      assertThatThrownBy(() -> Authority.of(estate, JOB).checkMayEdit(Stream.of(edit), Marks.NONE))
+      assertThatThrownBy(
+              () -> Authority.of(estate, JOB).checkMayEdit(Stream.of(edit), Marks.NONE, level))
           .as("%s", edit)
           .hasMessageStartingWith("Only an admin");
     }
@@ -302,6 +316,7 @@ class SyncPlanTest {
               .isEqualTo(own.get().groups());
           if (random.nextInt(20) == 0) {
             promote(name);
+            grantTo(List.of(), name);
           }
         }
       }
@@ -322,6 +337,73 @@ class SyncPlanTest {
         .hasMessageContaining("or sync");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void aLeaverWhomAGrantNamesStopsNoSync(int committed) {
+    level = committed;
+    sync(known("lead", "a"), known("bob", "b"), known("cat", "c"));
+    promote("lead");
+    grantTo(List.of(), "lead", "bob", "nobody");
+    locked.add("lead");
+    Diff diff = sync(person("2", "bob", "noc"), known("nobody", "n"));
+    assertThat(diff.revoked()).containsOnly("principal:lead", "principal:bob", "principal:cat");
+    assertThat(diff.entries()).extracting(Diff.Entry::name).contains("g");
+    sync(person("2", "bob", "noc"), known("nobody", "n"));
+    assertThat(names()).containsOnly(JOB, "root", "lead", "bob");
+    assertThat(stored("lead").admin()).isFalse();
+    assertThat(estate.policy().grants().get("g").principals()).containsOnly("nobody");
+  }
+
+  @Test
+  void norDoesAHelpDeskThatLeavesAsItsEngineerMoves() {
+    sync(known("desk", "d"), person("1", "alice", "noc"));
+    edit(
+        new Edit.PutEnrolment(
+            "alice",
+            new Enrolment(
+                Passwords.DECOY,
+                new Bytes(new byte[1]),
+                1,
+                Optional.of(new Inviter("desk", List.of("noc"))))));
+    sync(person("desk", "desk", "field"), person("1", "alice", "noc"));
+    grantTo(List.of("field"));
+    assertThat(sync(person("1", "alice", "field")).revoked()).containsOnly("principal:desk");
+    assertThat(stored("alice").groups()).isEmpty();
+  }
+
+  @Test
+  void norDoTwoWhoShareAnId() {
+    sync(known("alice", "a"), known("bob", "b"));
+    sync(person("alice", "copy", "noc"), known("alice", "a"));
+    assertThat(names()).containsOnly(JOB, "root", "alice");
+  }
+
+  @Test
+  void aLockHoldsThroughAnotherJobANewIdAndARemoval() {
+    sync(known("alice", "a"), known("bob", "b"), known("cat", "c"));
+    edit(
+        new Edit.PutPrincipal(
+            stored("alice")
+                .with(List.of(), Optional.empty(), Optional.of(new Synced("other", "alice")))),
+        new Edit.RemovePrincipal("bob"));
+    locked.addAll(List.of("alice", "bob", "cat"));
+    var renamed =
+        List.of(person("alice", "alice2", "noc"), person("bob", "bob2", "noc"), known("cat2", "c"));
+    syncFrom(ISSUER, renamed);
+    syncFrom(ISSUER, renamed);
+    assertThat(names()).containsOnly(JOB, "root", "alice", "cat");
+    locked.clear();
+    syncFrom(ISSUER, renamed);
+    assertThat(names()).contains("alice2", "bob2", "cat2");
+  }
+
+  @Test
+  void aLargeRunStillNamesItsJob() {
+    var many = IntStream.range(0, 300).mapToObj(n -> known("p" + n, "s" + n)).toList();
+    assertThat(planOf(ISSUER, many).footprint().records())
+        .contains(new Footprint.Named(Footprint.Kind.PRINCIPAL, JOB));
+  }
+
   private void promote(String name) {
     edit(new Edit.PutPrincipal(promoted(stored(name))));
   }
@@ -336,18 +418,42 @@ class SyncPlanTest {
   }
 
   private Diff syncFrom(String issuer, List<SyncRequest.Person> people) {
-    var plan =
-        new SyncPlan(
-            new SyncRequest("id", false, JOB, issuer, people, null), estate, locked::contains);
-    Authority.of(estate, JOB).checkMayEdit(plan.edits().stream(), Marks.NONE);
+    SyncPlan plan = planOf(issuer, people);
+    Authority.of(estate, JOB).checkMayEdit(plan.edits().stream(), marks, level);
+    Inviter.checkNoneGains(estate, plan.after());
     edit(plan.edits().toArray(Edit[]::new));
     return plan.diff();
   }
 
+  private SyncPlan planOf(String issuer, List<SyncRequest.Person> people) {
+    return new SyncPlan(
+        new SyncRequest("id", false, JOB, issuer, people, null),
+        new View(1, level, estate, marks, Map.of()),
+        locked::contains);
+  }
+
   private void edit(Edit... edits) {
-    var editor = new EstateEditor(estate, Level.NEWEST);
+    var editor = new EstateEditor(estate, level);
     List.of(edits).forEach(editor::apply);
     estate = editor.done();
+    marks = marks.withLeft(editor.left(), 1);
+  }
+
+  private void grantTo(List<String> groups, String... names) {
+    edit(
+        new Edit.PutRole(new Role("r", 1, List.of())),
+        new Edit.PutGrant(
+            new Grant(
+                "g",
+                groups,
+                List.of("*"),
+                "r",
+                List.of(names),
+                List.of(),
+                List.of(),
+                Conditions.NONE,
+                Optional.empty(),
+                Optional.empty())));
   }
 
   private static SyncRequest.Person person(String id, String name, String group) {

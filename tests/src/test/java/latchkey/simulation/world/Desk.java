@@ -13,6 +13,7 @@ import latchkey.model.Subject;
 import latchkey.model.Target;
 import latchkey.server.Audit;
 import latchkey.server.Marking;
+import latchkey.server.Roster;
 
 /** Requests as the API passes them on: with groups and reasons, or with the basis of a plan. */
 public record Desk(Server server, String credential, Audit audit) {
@@ -55,5 +56,11 @@ public record Desk(Server server, String credential, Audit audit) {
 
   public Locks locksOn(Subject subject) {
     return server.ask(broker -> broker.changes().locksOn(subject), _ -> Outcome.DONE).awaitYes();
+  }
+
+  public Roster.Page ownLogins() {
+    return server
+        .ask(broker -> broker.roster().listOwn(credential, "", 100, "desk"), _ -> Outcome.DONE)
+        .awaitYes();
   }
 }
