@@ -208,6 +208,18 @@ public enum Feature {
   /** A drain takes receipts where their devices go, and a shard that lost state asks there. */
   RECEIPTS_THAT_FOLLOW(6),
 
+  /** A step names the state of the shard that began it, so no two shards' clocks are compared. */
+  STEPS_WITHOUT_CLOCKS(6),
+
+  /** A drain's sender answers for the shells of a step until that is done. */
+  READS_AT_THE_SENDER(6),
+
+  /** Only an admin changes which upstream, if any, a box has. */
+  UPSTREAMS_BY_ADMINS(6),
+
+  /** A login that an upstream accepts takes its line from the closed logins on it. */
+  VACATED_LINES(6),
+
   /** A device that gains an upstream loses its plain names until a close. */
   RETIRING_FOR_UPSTREAMS(6);
 
