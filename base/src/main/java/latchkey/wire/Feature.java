@@ -191,8 +191,8 @@ public enum Feature {
   DATED_DOUBTS(6),
 
   /**
-   * Notices tell of every change of groups, platforms and upstreams, and come on a lane of their own.
-   * Every shard and backup has them, and a server passes on those that its witness has missed.
+   * Notices tell of every change of groups, platforms and upstreams, and come on a lane of their
+   * own. Every shard and backup has them, and a server passes on those that its witness has missed.
    */
   NOTICES_EVERYWHERE(6),
 

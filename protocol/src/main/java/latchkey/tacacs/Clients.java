@@ -17,7 +17,7 @@ public interface Clients {
 
   /** As {@link Pauses#read}, if the owner decides again after a pause. */
   default Pauses.Reading pauses() {
-    return new Pauses.Reading(Worker.monotonicMs(), 0);
+    return Pauses.Reading.at(Worker.monotonicMs());
   }
 
   /** Whether the owner is in touch with its cluster, so that its decisions are on their way. */

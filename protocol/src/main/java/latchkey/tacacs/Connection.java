@@ -126,14 +126,14 @@ public final class Connection {
       return;
     }
     for (Packet packet = Packet.borrow(in); packet != null; packet = Packet.borrow(in)) {
-      take(packet);
+      take(packet, !in.hasRemaining());
       midPacket = false;
       deadlineMs =
           transport.monotonicMs() + (phase == Phase.SHARED ? IDLE_MS : Exchanges.PROMPT_MS);
     }
   }
 
-  private void take(Packet packet) throws MalformedPacketException {
+  private void take(Packet packet, boolean newest) throws MalformedPacketException {
     Header header = packet.header();
     if (header.has(Header.UNENCRYPTED)) {
       throw new MalformedPacketException("a packet has the unencrypted flag");
@@ -153,7 +153,7 @@ public final class Connection {
     if (header.sequence() != 1) {
       exchanges.resume(packet, client);
     } else if (first || phase == Phase.SHARED) {
-      exchanges.open(packet, client, phase != Phase.SHARED);
+      exchanges.open(packet, client, phase != Phase.SHARED, newest);
     } else {
       throw new MalformedPacketException("a second exchange without single-connection mode");
     }

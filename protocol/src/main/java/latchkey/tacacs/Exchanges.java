@@ -55,6 +55,7 @@ final class Exchanges {
   private Map<Integer, Prompt> prompts = Collections.emptyMap();
 
   private final int[] deciding = new int[Header.ACCOUNTING + 1];
+  private boolean openingTheNewest;
 
   /** {@code afterReply} runs after each reply that was not ready at once. */
   Exchanges(Transport transport, Runnable afterReply) {
@@ -89,9 +90,12 @@ final class Exchanges {
    * Takes the first packet of an exchange.
    *
    * @param alone whether the connection ends with this exchange
+   * @param newest whether no bytes have come after it
    * @throws MalformedPacketException if no key opens it; the device has then been told
    */
-  void open(Packet packet, Client device, boolean alone) throws MalformedPacketException {
+  void open(Packet packet, Client device, boolean alone, boolean newest)
+      throws MalformedPacketException {
+    openingTheNewest = newest;
     Header header = packet.header();
     if (header.type() != Header.ACCOUNTING && hasGivenUp()) {
       return;
@@ -183,7 +187,12 @@ final class Exchanges {
     if (!decision.isDone()) {
       transport
           .deadlines()
-          .add(transport, decision, client::outOfTime, () -> client.seemsGood(request));
+          .add(
+              transport,
+              openingTheNewest,
+              decision,
+              client::outOfTime,
+              () -> client.seemsGood(request));
     }
     return decision;
   }

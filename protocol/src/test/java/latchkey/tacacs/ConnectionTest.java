@@ -128,8 +128,8 @@ class ConnectionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1800, 2800", "2100, 2800", "2500, 3200", "2900, 3600", "4000, 4800", "6000, 7800"})
-  void oneThatSeemsGoodGetsTimeForALeaseAfterAPause(long pauseMs, long dueMs) {
+  @CsvSource({"1800, 2800", "2500, 2800", "2750, 2850", "2850, 2950", "4000, 4800", "6000, 7800"})
+  void oneThatSeemsGoodIsDeniedInTimeOnceTheServerHasRun(long pauseMs, long dueMs) {
     device.seemsGood = true;
     var never = new CompletableFuture<AuthorizationReply>();
     device.decision = () -> never;
@@ -142,25 +142,22 @@ class ConnectionTest {
 
   @ParameterizedTest
   @CsvSource({"2000", "2600", "2799", "2801", "2999", "4799", "4999"})
-  void oneThatSeemsGoodGetsItsDecisionAfterAPauseWhateverItsAge(long waitedMs) throws Exception {
+  void oneThatSeemsGoodGetsTimeToAskAfterAPauseWhateverItsAge(long waitedMs) throws Exception {
     device.seemsGood = true;
     var decision = new CompletableFuture<AuthorizationReply>();
     device.decision = () -> decision;
     wire.pause(6000);
-    wire.pass(700);
     wire.waitedMs = waitedMs;
 
     wire.feed(opening(SHOW, 1, true));
-    wire.pass(699);
-    wire.leased = true;
-    wire.pass(1100);
+    wire.pass(99);
     decision.complete(PERMIT);
 
     assertThat(wire.reply()).isEqualTo(PERMIT);
   }
 
   @Test
-  void underALeaseThatTryStillEnds() {
+  void aLeaseGivesItNoMoreTime() {
     device.seemsGood = true;
     var never = new CompletableFuture<AuthorizationReply>();
     device.decision = () -> never;
@@ -169,7 +166,32 @@ class ConnectionTest {
     wire.pause(2500);
     wire.leased = true;
 
-    assertDeniedAfter(1800, never);
+    assertDeniedAfter(300, never);
+  }
+
+  @Test
+  void aCommandIsNotDeniedForTheAgeOfALaterOneOnItsConnection() {
+    var older = heldBehindANewerPacket(4000, 2840);
+
+    assertDeniedAfter(550, older);
+  }
+
+  @Test
+  void norDoesALaterOneDelayItsDenial() {
+    var older = heldBehindANewerPacket(2400, 100);
+
+    assertDeniedAfter(150, older);
+  }
+
+  private CompletableFuture<AuthorizationReply> heldBehindANewerPacket(long pauseMs, long ageMs) {
+    var never = new CompletableFuture<AuthorizationReply>();
+    device.decision = () -> never;
+    byte[] command = opening(SHOW, 1, true);
+    byte[] record = opening(STOP, 2, true);
+    wire.pause(pauseMs);
+    wire.waitedMs = ageMs;
+    wire.feed(ByteBuffer.allocate(command.length + record.length).put(command).put(record).array());
+    return never;
   }
 
   @ParameterizedTest
@@ -188,10 +210,17 @@ class ConnectionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {100, 400, 1000, 2000})
-  void inBurstsOneThatSeemsGoodIsDeniedOnlyLongAfterItsDeviceHasMovedOn(long stopMs) {
+  @CsvSource({"100, 5", "400, 30", "1000, 60", "2000, 150"})
+  void inBurstsOneThatSeemsGoodIsDeniedInTimeToo(long stopMs, long burstMs) {
     device.seemsGood = true;
-    assertThat(deniedInBurstsAfterMs(stopMs)).isBetween(10_000L, 15_000L);
+    assertThat(deniedInBurstsAfterMs(stopMs, burstMs)).isLessThanOrEqualTo(2800);
+  }
+
+  @Test
+  void aBurstThatComesInTimeIsWaitedFor() {
+    wire.leased = true;
+    wire.waitedMs = 900;
+    assertThat(deniedInBurstsAfterMs(1600, 150) + 900).isBetween(2700L, 2800L);
   }
 
   @ParameterizedTest
@@ -214,16 +243,22 @@ class ConnectionTest {
   }
 
   private long deniedInBurstsAfterMs(long stopMs) {
+    return deniedInBurstsAfterMs(stopMs, 3);
+  }
+
+  private long deniedInBurstsAfterMs(long stopMs, long burstMs) {
     var never = new CompletableFuture<AuthorizationReply>();
     device.decision = () -> never;
     wire.pause(stopMs);
-    wire.pass(3);
+    wire.pass(burstMs);
     wire.pause(stopMs);
     long sentMs = wire.monotonicMs();
-    wire.feed(opening(SHOW, 1, true)).pass(3);
-    for (int burst = 0; burst < 1000 && !never.isDone(); burst++) {
-      wire.pause(stopMs);
-      wire.pass(3);
+    wire.feed(opening(SHOW, 1, true));
+    for (int ranMs = 1; ranMs < 3000 && !never.isDone(); ranMs++) {
+      wire.pass(1);
+      if (ranMs % burstMs == 0 && !never.isDone()) {
+        wire.pause(stopMs);
+      }
     }
     assertThat(never).isCompletedWithValue(device.outOfTime());
     return wire.monotonicMs() - sentMs;

@@ -17,8 +17,8 @@ final class Wire implements Transport {
   boolean peerClosed;
   private final ByteBuffer unread = ByteBuffer.allocate(2 * Packet.MAX_BYTES);
   boolean leased;
-  private long stillMs;
-  private final Deadlines deadlines = new Deadlines(this::pauses, () -> leased);
+  private Pauses.Reading pauses = Pauses.Reading.at(0);
+  private final Deadlines deadlines = new Deadlines(() -> pauses, () -> leased);
   private long nowMs;
   private Header lastReply;
 
@@ -56,17 +56,17 @@ final class Wire implements Transport {
     return lastReply;
   }
 
-  private Pauses.Reading pauses() {
-    return new Pauses.Reading(nowMs - stillMs, stillMs);
-  }
-
   void pause(long ms) {
-    stillMs += ms;
-    pass(ms);
+    pass(0, ms);
   }
 
   void pass(long ms) {
-    nowMs += ms;
+    pass(ms, 0);
+  }
+
+  private void pass(long ranMs, long stopMs) {
+    pauses = pauses.plus(ranMs, stopMs);
+    nowMs += ranMs + stopMs;
     deadlines.settle(nowMs);
     connection.checkTime();
   }
