@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import latchkey.feed.Outlook;
 import latchkey.feed.View;
 import latchkey.model.ArgumentLists;
+import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Layout;
 import latchkey.model.Line;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Decides whether a shell may open and a command may run. Any thread may call it.
  *
  * <p>Every result completes normally within 2 s, unless the process is paused meanwhile, and is
- * complete already if the line's shard has lately said yes.
+ * complete already if the line's shard has lately said yes, or has said no for good.
  */
 public final class Authorizer {
   /** An answer, and the request as it was named for that. */
@@ -90,6 +91,13 @@ public final class Authorizer {
             instanceof Authorization.Permit;
   }
 
+  /** Whether the device surely asks its next server after an error, and runs nothing. */
+  public boolean hasNoFallback(Device device) {
+    Device now =
+        core.lease.wasEverGiven() ? core.view().estate().devices().get(device.name()) : null;
+    return device.noFallback() && now != null && now.noFallback();
+  }
+
   public long permits() {
     return permits.sum();
   }
@@ -114,7 +122,10 @@ public final class Authorizer {
     Estate estate = core.foresight.estate();
     Rights rights = live == null ? null : live.rights(estate, asker, core.lease.timeAt(nowMs));
     if (live == null || rights == null) {
-      return later(asker, command, lacksOnlyALease(asker, command));
+      Refusal known = knownAgainst(asker, command);
+      return known != null
+          ? completedFuture(audited(asker, command, new Authorization.Deny(known)))
+          : later(asker, command, lacksOnlyALease(asker, command));
     }
     if (!oldWillDo && live.isOld(nowMs)) {
       // The read renews the entry or drops it.
@@ -126,6 +137,23 @@ public final class Authorizer {
       readsOf(asker).refresh(line);
     }
     return completedFuture(audited(asker, command, byRules(rights, command)));
+  }
+
+  /** A denial that needs no shard, or null. A server may have no time to ask one. */
+  private @Nullable Refusal knownAgainst(Asker asker, @Nullable String command) {
+    Line line = asker.line();
+    Refusal last = cache.dead.lastReason(line);
+    if (last != null && DeadLines.isFinal(line, last, core.view())) {
+      return last;
+    }
+    if (last != null && pauses.read().isStarved()) {
+      readsOf(asker).refresh(line); // A new login may have taken the line.
+      return last;
+    }
+    Rights rights = command != null && core.lease.standing().serves() ? rightsOn(asker) : null;
+    return rights != null && byRules(rights, command) instanceof Authorization.Deny(Refusal rule)
+        ? rule
+        : null;
   }
 
   private CompletableFuture<Authorization> later(
@@ -233,8 +261,7 @@ public final class Authorizer {
       return counted.countInTurn(asker, id, startMs);
     }
     return naming
-        .whileUnchanged(
-            asker, () -> command == null ? readForAnExec(asker) : readsOf(asker).read(line))
+        .whileUnchanged(asker, () -> command == null ? readForAnExec(asker) : read(asker))
         .thenApply(
             summary ->
                 summary.refusal().isEmpty() && !naming.hasARecord(asker)
@@ -252,6 +279,14 @@ public final class Authorizer {
     return core.foresight
         .estate()
         .rights(line.user(), line.device(), asker.occasion(core.lease.timeMs()));
+  }
+
+  /** Just after a stop there may be time for only one round trip. */
+  private CompletableFuture<LineSummary> read(Asker asker) {
+    Line line = asker.line();
+    boolean doubted =
+        cache.dead.lastReason(line) != null || (pauses.read().hasJustWoken() && !isUnmarked(line));
+    return readsOf(asker).read(line, doubted && Feature.LOGIN_NAMES.isOnAt(core.mirror.level()));
   }
 
   private CompletableFuture<LineSummary> readForAnExec(Asker asker) {

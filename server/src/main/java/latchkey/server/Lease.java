@@ -100,6 +100,11 @@ final class Lease {
                     : failedFuture(new Refused(standing.refusal())));
   }
 
+  /** Until then the view may be from a replayed snapshot, of any age. */
+  boolean wasEverGiven() {
+    return terms != null;
+  }
+
   long leftMs() {
     Terms held = terms;
     return held == null ? 0 : held.endMs() - loop.monotonicMs();

@@ -14,8 +14,7 @@ import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The lines that their shards have found live. It never holds a denial. Any thread may read it, and
- * the loop changes it.
+ * The lines that their shards have found live. Any thread may read it, and the loop changes it.
  *
  * <p>A yes names the index that its shard had. Whatever can revoke a shell on the line is either a
  * later change in the directory, which {@link latchkey.feed.Touches} shows, or a local lock. That
@@ -124,6 +123,7 @@ final class LineCache {
   }
 
   private final Map<Line, Entry> entries = new ConcurrentHashMap<>();
+  final DeadLines dead = new DeadLines();
   private final Core core;
   private Iterator<Map.Entry<Line, Entry>> candidates = Collections.emptyIterator();
 
@@ -145,6 +145,7 @@ final class LineCache {
   }
 
   void put(Line line, LineSummary summary, long askedAtMs) {
+    dead.note(line, summary);
     if (summary.refusal().isPresent() || line.isOverRadius() || isLocked(line)) {
       forget(line);
       return;

@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import latchkey.feed.Outlook;
 import latchkey.feed.View;
 import latchkey.model.Device;
@@ -32,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class LineReads {
   /** {@code answer} is null for a refresh, which nobody waits for. */
-  private record Read(Line line, long cameAtMs, @Nullable CompletableFuture<LineSummary> answer) {}
+  private record Read(
+      Line line, long cameAtMs, boolean doubted, @Nullable CompletableFuture<LineSummary> answer) {}
 
   private static final int MAX_WAITING = 100_000;
 
@@ -63,21 +66,27 @@ final class LineReads {
    * loop, and fails with {@link Refused} if there is no answer within the hold.
    */
   CompletableFuture<LineSummary> read(Line line) {
+    return read(line, false);
+  }
+
+  /** A doubted line is read through the log at once, so that its denial takes one round trip. */
+  CompletableFuture<LineSummary> read(Line line, boolean doubted) {
     var answer = new CompletableFuture<LineSummary>();
-    return add(line, answer) ? answer : failedFuture(new Refused(Refusal.OVERLOADED));
+    return add(line, doubted, answer) ? answer : failedFuture(new Refused(Refusal.OVERLOADED));
   }
 
   /** Renews the line's place in the cache, with the next request or in a moment. */
   void refresh(Line line) {
-    add(line, null);
+    add(line, false, null);
   }
 
-  private synchronized boolean add(Line line, @Nullable CompletableFuture<LineSummary> answer) {
+  private synchronized boolean add(
+      Line line, boolean doubted, @Nullable CompletableFuture<LineSummary> answer) {
     if (waiting.size() >= MAX_WAITING) {
       return false;
     }
     long nowMs = core.loop.monotonicMs();
-    waiting.add(new Read(line, nowMs, answer));
+    waiting.add(new Read(line, nowMs, doubted, answer));
     sendBy(nowMs + (answer == null ? REFRESH_DELAY_MS : requestsOut > 0 ? COMPANY_DELAY_MS : 0));
     awaited |= answer != null;
     return true;
@@ -118,13 +127,17 @@ final class LineReads {
   /** A shard holds a whole request back for one line that has yet to arrive there. */
   private void sendApart(List<Read> batch) {
     Layout layout = core.around.layout();
-    if (layout.growths().isAtRest()) {
+    if (layout.growths().isAtRest() && batch.stream().noneMatch(Read::doubted)) {
       send(batch);
       return;
     }
-    batch.stream().collect(partitioningBy(it -> isOnItsWay(it.line(), layout))).values().stream()
-        .filter(part -> !part.isEmpty())
+    split(batch, it -> isOnItsWay(it.line(), layout))
+        .flatMap(part -> split(part, Read::doubted))
         .forEach(this::send);
+  }
+
+  private static Stream<List<Read>> split(List<Read> batch, Predicate<Read> by) {
+    return batch.stream().collect(partitioningBy(by)).values().stream().filter(it -> !it.isEmpty());
   }
 
   private boolean isOnItsWay(Line line, Layout layout) {
@@ -138,7 +151,7 @@ final class LineReads {
         core.lease
             .require(leftMs(oldest))
             .thenRun(() -> batch.forEach(this::denyIfLocked))
-            .thenCompose(_ -> ask(batch, false));
+            .thenCompose(_ -> ask(batch, oldest.doubted()));
     core.held(oldest.cameAtMs(), shard, asked)
         .whenComplete(
             (live, failure) -> {

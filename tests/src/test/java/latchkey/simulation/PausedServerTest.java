@@ -3,6 +3,7 @@ package latchkey.simulation;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
+import static latchkey.simulation.world.Outcome.RULE;
 import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Population.ALICE;
 import static latchkey.simulation.world.Population.MONITOR;
@@ -134,6 +135,31 @@ class PausedServerTest {
         world.runFor(ofSeconds(6));
       }
     }
+  }
+
+  @InWorlds
+  void aRevokedShellIsDeniedAgainWithNoShardAndNoLease(long seed) {
+    var world = World.threeRegions(seed);
+    Client west = world.region(WEST);
+    Shell shell = west.logIn(ALICE, SWITCH);
+    assertThat(west.revoke(shell)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    assertThat(shell.runAt(west.server(), "show version").await()).isEqualTo(REVOKED);
+
+    west.server().machine().setUnplugged(true);
+    world.runFor(ofSeconds(10));
+
+    assertThat(shell.runAt(west.server(), "show version").await()).isEqualTo(REVOKED);
+  }
+
+  @InWorlds
+  void aCommandThatNoRulePermitsIsDeniedWithNoShard(long seed) {
+    var world = World.threeRegions(seed);
+    Shell shell = world.region(EAST).logIn(MONITOR, ROUTER);
+
+    world.cutOff(EAST);
+
+    assertThat(shell.runAt(world.region(WEST).server(), "reload").await()).isEqualTo(RULE);
   }
 
   private static void pauseAfter(int steps, Client client, long pauseMs) {

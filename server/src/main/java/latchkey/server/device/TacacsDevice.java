@@ -208,7 +208,7 @@ final class TacacsDevice extends KnownDevice implements Client {
 
   /** ERROR sends a device to its next server, but makes one with a fallback run the command. */
   AuthorizationReply refusal(boolean undecided, String message) {
-    return device.noFallback() && undecided
+    return undecided && broker.authorizer().hasNoFallback(device)
         ? AuthorizationReply.error(message)
         : AuthorizationReply.fail(message);
   }
