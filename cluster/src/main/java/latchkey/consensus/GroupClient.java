@@ -140,11 +140,9 @@ public final class GroupClient<Q> {
     return describe(new Route(member, false));
   }
 
-  /** Has the connections to a member ready, so that no later call waits for a handshake. */
-  public void greet(String member) {
-    for (Lane lane : List.of(Lane.LIVE, Lane.BULK)) {
-      send(new Route(member, false), question(), MemberStatus.class, lane, DESCRIBE_TIMEOUT_MS);
-    }
+  /** Has a connection to a member ready, so that no later call waits for a handshake. */
+  public void greet(String member, Lane lane) {
+    send(new Route(member, false), question(), MemberStatus.class, lane, DESCRIBE_TIMEOUT_MS);
   }
 
   private Encoded encode(Q request) {

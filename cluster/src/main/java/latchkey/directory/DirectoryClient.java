@@ -13,7 +13,9 @@ import latchkey.consensus.MemberStatus;
 import latchkey.consensus.PageCalls;
 import latchkey.consensus.Surroundings;
 import latchkey.feed.Fetched;
+import latchkey.feed.Knowledge;
 import latchkey.feed.Mirror;
+import latchkey.feed.PackedNotices;
 import latchkey.feed.Page;
 import latchkey.feed.View;
 import latchkey.feed.Want;
@@ -66,7 +68,11 @@ public final class DirectoryClient {
 
   /** See {@link GroupClient#greet}. */
   public void greet(String member) {
-    group.greet(member);
+    group.greet(member, Lane.LIVE);
+    group.greet(member, Lane.BULK);
+    if (Feature.NOTICES_EVERYWHERE.isOnAt(level.get())) {
+      group.greet(member, Lane.NOTICES);
+    }
   }
 
   /** What one member has applied, once that is at least this index or the time is up. */
@@ -94,14 +100,22 @@ public final class DirectoryClient {
     return pages.fetch(member, new DirectoryRequest.Fetch(want));
   }
 
-  /** The next notices for this mirror. They take the live lane, to pass the pages that are out. */
-  public CompletableFuture<Page> lookAhead(String member, Mirror mirror) {
-    var request =
-        new DirectoryRequest.LookAhead(
-            mirror.known(), mirror.knownChain(), !mirror.outlook().isEmpty());
+  /**
+   * The next notices for this mirror.
+   *
+   * @param atAnyCost whether they are wanted even if the deltas would come nearly as soon
+   */
+  public CompletableFuture<Page.Ahead> lookAhead(String member, Mirror mirror, boolean atAnyCost) {
+    var request = new DirectoryRequest.LookAhead(mirror.known(), mirror.knownChain(), atAnyCost);
+    if (!Feature.NOTICES_EVERYWHERE.isOnAt(level.get())) {
+      return group
+          .ask(member, request, Fetched.class, Lane.LIVE, NOTICES_TIMEOUT_MS)
+          .thenApply(fetched -> (Page.Ahead) fetched.page());
+    }
+    var packed = new DirectoryRequest.PackNotices(request);
     return group
-        .ask(member, request, Fetched.class, Lane.LIVE, NOTICES_TIMEOUT_MS)
-        .thenApply(Fetched::page);
+        .ask(member, packed, PackedNotices.class, Lane.NOTICES, NOTICES_TIMEOUT_MS)
+        .thenApply(PackedNotices::page);
   }
 
   /**
@@ -247,6 +261,19 @@ public final class DirectoryClient {
                     .filter(restore -> !restore.hasPassed(earlier))
                     .map(restore -> deny(restore.denialsIn(earlier)))
                     .orElse(CompletableFuture.completedFuture(found.index())));
+  }
+
+  /** The same for the notices beyond a view that has been handed over. */
+  public CompletableFuture<Long> handOverNotices(Knowledge earlier) {
+    var find = new DirectoryRequest.FindRestore(earlier.index(), earlier.view().level());
+    return group
+        .call(() -> find, DirectoryRequest.FoundRestore.class, Lane.BULK, DECISION_TIMEOUT_MS)
+        .thenCompose(
+            found ->
+                found
+                    .restore()
+                    .map(restore -> deny(new NoticedDenials(earlier).unknownTo(restore)))
+                    .orElse(completedFuture(found.index())));
   }
 
   private CompletableFuture<Long> deny(LateDenials late) {

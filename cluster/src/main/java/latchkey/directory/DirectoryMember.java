@@ -17,6 +17,7 @@ import latchkey.consensus.ReplicatedLog;
 import latchkey.consensus.Surroundings;
 import latchkey.feed.Fetched;
 import latchkey.feed.Notices;
+import latchkey.feed.PackedNotices;
 import latchkey.feed.Publisher;
 import latchkey.feed.Want;
 import latchkey.link.Identity;
@@ -151,6 +152,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       case DirectoryRequest.AwaitIndex _ -> caller.kind() != Identity.Kind.SERVER || isNear(caller);
       case DirectoryRequest.Fetch _, DirectoryRequest.AskAPeer _, DirectoryRequest.LookAhead _ ->
           caller.kind() == Identity.Kind.STORE;
+      case DirectoryRequest.PackNotices _ -> caller.kind() != Identity.Kind.DIRECTORY;
       case DirectoryRequest.FindRestore _, DirectoryRequest.Deny _ -> isWitness(caller);
       case DirectoryRequest.CheckMajority _ ->
           caller.kind() == Identity.Kind.SERVER || isWitness(caller);
@@ -186,6 +188,9 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       case DirectoryRequest.Fetch(Want want) -> completedFuture(new Fetched(publisher.page(want)));
       case DirectoryRequest.LookAhead(long after, long chain, boolean begun) ->
           completedFuture(new Fetched(notices.after(after, chain, begun)));
+      case DirectoryRequest.PackNotices(
+              DirectoryRequest.LookAhead(long after, long chain, boolean begun)) ->
+          completedFuture(PackedNotices.of(notices.after(after, chain, begun), state.level()));
       case DirectoryRequest.NoteShard note -> completedFuture(noteShard(note));
       case DirectoryRequest.AskAPeer() ->
           firstPeerToApply(0, 0, Refusal.NO_MAJORITY).thenCompose(this::onceAppliedHere);
@@ -234,7 +239,8 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   @Override
   public boolean asksOnlyForFacts(DirectoryRequest request) {
     return request instanceof DirectoryRequest.Fetch
-        || request instanceof DirectoryRequest.LookAhead;
+        || request instanceof DirectoryRequest.LookAhead
+        || request instanceof DirectoryRequest.PackNotices;
   }
 
   @Override

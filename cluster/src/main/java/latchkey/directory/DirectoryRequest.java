@@ -123,4 +123,8 @@ sealed interface DirectoryRequest {
   /** From a shard to which a drain takes devices. Gives {@link Saved}. */
   @Since(5)
   record AdvanceDrain(Drains.Progress progress) implements DirectoryRequest {}
+
+  /** Gives {@link latchkey.feed.PackedNotices}. */
+  @Since(6)
+  record PackNotices(LookAhead asked) implements DirectoryRequest {}
 }

@@ -257,7 +257,7 @@ public record Restore(
   }
 
   /** Other revocations end only credentials, and the restore has ended all of those. */
-  private static Stream<Mark> lastingMarks(Marks marks, long since) {
+  static Stream<Mark> lastingMarks(Marks marks, long since) {
     return Stream.concat(
         marks.revokedKeys().map(Mark::revoke),
         marks

@@ -14,5 +14,8 @@ public enum Lane {
   AUDIT,
   /** Another connection's bytes, which a store member carries between two other regions. */
   @Since(5)
-  TUNNEL
+  TUNNEL,
+  /** Notices. They must pass the feed's pages, and a large one must not hold up the rounds. */
+  @Since(6)
+  NOTICES
 }

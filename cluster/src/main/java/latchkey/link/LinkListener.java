@@ -49,11 +49,12 @@ public final class LinkListener implements AutoCloseable {
     this.credentials = credentials;
   }
 
-  /** Serves the live and bulk lanes. The service decides what each identity may ask for. */
+  /** Serves the lanes of requests. The service decides what each identity may ask for. */
   public void serve(NettyLoop loop, Service service) {
     var route = new Route(loop, service, _ -> true);
     routes.put(Lane.LIVE, route);
     routes.put(Lane.BULK, route);
+    routes.put(Lane.NOTICES, route);
   }
 
   /** Serves the consensus lane, to these members alone. */

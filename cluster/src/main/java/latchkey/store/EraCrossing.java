@@ -6,10 +6,11 @@ import java.util.concurrent.CompletableFuture;
 import latchkey.directory.DirectoryClient;
 import latchkey.feed.Download;
 import latchkey.feed.Eras;
+import latchkey.feed.Knowledge;
 import latchkey.feed.Mirror;
 import latchkey.feed.Page;
-import latchkey.feed.View;
 import latchkey.feed.Want;
+import latchkey.model.LocalLocks;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.wire.Feature;
@@ -18,16 +19,17 @@ import latchkey.wire.Feature;
  * Keeps a witness from taking an image of a later era that would lift one of its revocations.
  *
  * <p>The directory may have been restored while this region was cut off, from less than the region
- * knows. So the witness first hands the directory what its own view denies, and then takes only an
- * image that has it.
+ * knows. So the witness first hands the directory what its own view and notices deny, and then
+ * takes only an image that has it.
  */
 final class EraCrossing implements Download.Fetch {
   private final Mirror mirror;
   private final DirectoryClient directory;
   private final Download.Fetch source;
 
-  // The directory has all that the view at the first index denies, from the second on.
+  // The directory has all that the view and the notices up to these indexes deny, from the last on.
   private long handedIndex;
+  private long handedNotices;
   private long leastImage;
 
   EraCrossing(Mirror mirror, DirectoryClient directory, Download.Fetch source) {
@@ -56,15 +58,18 @@ final class EraCrossing implements Download.Fetch {
 
   /** Gives the index of the first image that may be taken. */
   private CompletableFuture<Long> handOver() {
-    View view = mirror.view();
-    if (view.index() == handedIndex) {
+    Knowledge known = mirror.knowledge(LocalLocks.NONE);
+    if (known.view().index() == handedIndex && known.index() == handedNotices) {
       return completedFuture(leastImage);
     }
     return directory
-        .handOver(view)
+        .handOver(known.view())
+        .thenCompose(
+            least -> known.isWhole() ? completedFuture(least) : directory.handOverNotices(known))
         .thenCompose(
             least -> {
-              handedIndex = view.index();
+              handedIndex = known.view().index();
+              handedNotices = known.index();
               leastImage = least;
               // A page of the old era may have been committed meanwhile.
               return handOver();

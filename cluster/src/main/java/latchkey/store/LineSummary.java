@@ -12,11 +12,24 @@ import latchkey.wire.Since;
  * @param markIndex the marks up to this index were taken into account
  * @param liveForMs until its last login expires
  * @param offered it has no login, but a stand-in has lately offered its name
+ * @param known the marks up to this index were too, by their notices; or 0
  */
 public record LineSummary(
-    Optional<Refusal> refusal, long markIndex, long liveForMs, @Since(5) boolean offered)
+    Optional<Refusal> refusal,
+    long markIndex,
+    long liveForMs,
+    @Since(5) boolean offered,
+    @Since(6) long known)
     implements Decision {
   public LineSummary(Optional<Refusal> refusal, long markIndex, long liveForMs) {
     this(refusal, markIndex, liveForMs, false);
+  }
+
+  public LineSummary(Optional<Refusal> refusal, long markIndex, long liveForMs, boolean offered) {
+    this(refusal, markIndex, liveForMs, offered, 0);
+  }
+
+  LineSummary knowing(long index) {
+    return new LineSummary(refusal, markIndex, liveForMs, offered, index);
   }
 }

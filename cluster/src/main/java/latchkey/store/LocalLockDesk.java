@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import latchkey.consensus.Replica;
+import latchkey.feed.Knowledge;
 import latchkey.feed.View;
-import latchkey.model.Authority;
 import latchkey.model.Decision;
 import latchkey.model.LocalLock;
 import latchkey.model.Need;
@@ -42,23 +42,23 @@ record LocalLockDesk(Replica<StoreCommand> replica, StoreState state, long ceili
   private TakenLocks judge(StoreRequest.LockHere request) {
     View view = state.mirror.view();
     if (request.targets().stream().anyMatch(Target.Group.class::isInstance)) {
-      checkAuthor(request.by(), view); // Finding a group's members takes a pass over the estate.
+      checkAuthor(request.by()); // Finding a group's members takes a pass over the estate.
     }
     TakenLocks taken;
     try {
       taken = locksOf(request, view);
     } catch (Refused unknown) {
-      checkAuthor(request.by(), view);
+      checkAuthor(request.by());
       throw unknown;
     }
     if (!state.localLocks().newAmong(taken.locks(), view.marks()).isEmpty()) {
-      checkAuthor(request.by(), view);
+      checkAuthor(request.by());
     }
     return taken;
   }
 
   private TakenLocks locksOf(StoreRequest.LockHere request, View view) {
-    List<List<Subject>> subjects = Target.subjectsOf(request.targets(), view.estate());
+    List<List<Subject>> subjects = Target.subjectsOf(request.targets(), state.knowledge().estate());
     var seen = new HashSet<Subject>();
     var locks = new ArrayList<LocalLock>();
     var places = LongStream.builder();
@@ -75,15 +75,13 @@ record LocalLockDesk(Replica<StoreCommand> replica, StoreState state, long ceili
     return new TakenLocks(locks, places.build().toArray());
   }
 
-  private void checkAuthor(SignIn by, View view) {
-    Refusal refusal =
-        state.localLocks().holds(by.principal())
-            ? Refusal.LOCKED
-            : view.againstUse(by, signInTimeMs());
+  private void checkAuthor(SignIn by) {
+    Knowledge known = state.knowledge();
+    Refusal refusal = known.againstUse(by, signInTimeMs());
     if (refusal != null) {
       throw new Refused(refusal);
     }
-    Authority.of(view.estate(), by.principal()).require(Need.REVOKE);
+    known.authorityOf(by).require(Need.REVOKE);
   }
 
   /** Nobody can sign in past the ceiling, so for this one request no sign-in expires there. */

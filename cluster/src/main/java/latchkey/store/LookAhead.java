@@ -2,8 +2,9 @@ package latchkey.store;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import latchkey.consensus.Done;
@@ -17,16 +18,25 @@ import latchkey.wire.Feature;
 /**
  * Gets a witness the notices of deltas that are slow to come, so that marks do not wait behind bulk
  * edits (P6, P10). Notices go through the log as deltas do, so no restart lifts one (P9).
+ *
+ * <p>The members take turns, since copies of a large notice would share one thin link.
  */
 final class LookAhead {
   /** Deltas that come sooner need no notice. */
   private static final long PATIENCE_MS = 200;
 
+  /** Then the next member is asked too. A lease has room for one such wait. */
+  private static final long TURN_MS = 500;
+
   private final Loop loop;
   private final Mirror mirror;
   private final DirectoryClient directory;
   private final Function<Page, CompletableFuture<Decision>> commit;
-  private final Set<String> asked = new HashSet<>();
+
+  /** The indexes of the members that wait for a turn, in their order. */
+  private final Map<String, Long> offers = new LinkedHashMap<>();
+
+  private final Map<String, Long> askedAtMs = new HashMap<>();
   private long committingTo;
 
   LookAhead(
@@ -43,30 +53,45 @@ final class LookAhead {
   /** This directory member has reached this index. */
   void offer(String member, long index) {
     if (index > mirror.known() && Feature.MARKS_AHEAD.isOnAt(mirror.level())) {
-      loop.schedule(mirror.outlook().isEmpty() ? PATIENCE_MS : 0, () -> ask(member, index));
+      loop.schedule(
+          mirror.outlook().isEmpty() ? PATIENCE_MS : 0,
+          () -> {
+            offers.merge(member, index, Math::max);
+            askTheNext();
+          });
+    }
+  }
+
+  private void askTheNext() {
+    offers.values().removeIf(index -> index <= mirror.known());
+    if (askedAtMs.values().stream().allMatch(atMs -> loop.monotonicMs() - atMs >= TURN_MS)) {
+      offers.entrySet().stream()
+          .filter(offer -> !askedAtMs.containsKey(offer.getKey()))
+          .findFirst()
+          .ifPresent(offer -> ask(offer.getKey(), offer.getValue()));
     }
   }
 
   private void ask(String member, long index) {
     long known = mirror.known();
-    if (index > known && asked.add(member)) {
-      directory
-          .lookAhead(member, mirror)
-          .thenCompose(this::commitIfNew)
-          .whenComplete(
-              (_, _) -> {
-                asked.remove(member);
-                if (!mirror.outlook().isEmpty() && mirror.known() > known) {
-                  ask(member, index);
-                }
-              });
-    }
+    offers.remove(member);
+    askedAtMs.put(member, loop.monotonicMs());
+    directory
+        .lookAhead(member, mirror, !mirror.outlook().isEmpty())
+        .thenCompose(this::commitIfNew)
+        .whenComplete(
+            (_, _) -> {
+              askedAtMs.remove(member);
+              if (!mirror.outlook().isEmpty() && mirror.known() > known) {
+                offers.merge(member, index, Math::max);
+              }
+              askTheNext();
+            });
   }
 
-  private CompletableFuture<Decision> commitIfNew(Page page) {
-    if (page instanceof Page.Ahead ahead
-        && ahead.reach() > Math.max(committingTo, mirror.known())) {
-      committingTo = ahead.reach();
+  private CompletableFuture<Decision> commitIfNew(Page.Ahead page) {
+    if (page.reach() > Math.max(committingTo, mirror.known())) {
+      committingTo = page.reach();
       return commit.apply(page).whenComplete((_, _) -> committingTo = 0);
     }
     return completedFuture(Done.DONE);

@@ -3,6 +3,7 @@ package latchkey.store;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import latchkey.feed.View;
 import latchkey.model.Estate;
 import latchkey.model.Line;
 import latchkey.store.logins.Entry;
@@ -40,7 +41,8 @@ final class NamedListing {
   NamedListing(Home home, EntryTable table, Judge judge, StoreRequest.ListLogins request) {
     this.table = table;
     this.home = home;
-    this.judge = judge;
+    View known = home.mirror().knowledge(home.localLocks().get()).forLogins();
+    this.judge = new Judge(known, judge.nowMs(), judge.doubts(), judge.lostTheUpgrade());
     this.request = request;
     estate = judge.view().estate();
     query = request.query();
@@ -82,6 +84,7 @@ final class NamedListing {
 
   private boolean mayBeRevoked(EntryTable.Head head) {
     return home.mirror().touches().latest(head.userHash(), head.deviceHash()) > head.sinceIndex()
+        || !home.mirror().outlook().isEmpty()
         || !home.localLocks().get().all().isEmpty();
   }
 

@@ -9,8 +9,10 @@ import latchkey.consensus.GroupClient;
 import latchkey.consensus.MemberStatus;
 import latchkey.consensus.PageCalls;
 import latchkey.consensus.Surroundings;
+import latchkey.feed.Knowledge;
 import latchkey.feed.Notice;
 import latchkey.feed.Page;
+import latchkey.feed.View;
 import latchkey.feed.Want;
 import latchkey.link.Lane;
 import latchkey.model.Digest;
@@ -26,6 +28,7 @@ import latchkey.model.SignIn;
 import latchkey.model.Target;
 import latchkey.store.shells.Bequest;
 import latchkey.store.shells.Loss;
+import latchkey.wire.Feature;
 
 /**
  * How other processes ask one shard. Call it on the loop. No answer is {@link Refusal#NO_STORE}.
@@ -34,6 +37,7 @@ public final class StoreClient {
   private static final long POLL_TIMEOUT_MS = 3000;
 
   private static final long READ_TIMEOUT_MS = 1800;
+  private static final long NOTICES_TIMEOUT_MS = 10_000;
 
   private final GroupClient<StoreRequest> group;
   private final PageCalls<StoreRequest> pages;
@@ -109,9 +113,25 @@ public final class StoreClient {
   /** Gives denials too. A line gets no summary only if its device's record has just changed. */
   public CompletableFuture<LiveLines> confirmLines(
       long markIndex, List<Line> lines, List<Notice> ahead, long timeoutMs) {
-    var request =
-        new StoreRequest.ConfirmLines(new StoreRequest.ReadLines(markIndex, lines), ahead);
-    return group.call(request, LiveLines.class, timeoutMs);
+    var read = new StoreRequest.ReadLines(markIndex, lines);
+    return group.call(new StoreRequest.ConfirmLines(read, ahead, 0), LiveLines.class, timeoutMs);
+  }
+
+  /** The same, by every mark that the caller knows of. */
+  public CompletableFuture<LiveLines> confirmLines(Knowledge by, List<Line> lines, long timeoutMs) {
+    View view = by.view();
+    if (!Feature.NOTICES_EVERYWHERE.isOnAt(view.level())) {
+      return confirmLines(view.index(), lines, by.outlook().marksAbout(lines, view), timeoutMs);
+    }
+    var read = new StoreRequest.ReadLines(view.index(), lines);
+    return group.call(
+        new StoreRequest.ConfirmLines(read, List.of(), by.index()), LiveLines.class, timeoutMs);
+  }
+
+  /** Of a witness. */
+  public CompletableFuture<Noticed> noticesOf(String member) {
+    return group.ask(
+        member, new StoreRequest.ReadNotices(), Noticed.class, Lane.BULK, NOTICES_TIMEOUT_MS);
   }
 
   /** What the token with this hash was minted for, if it is unspent and here. */

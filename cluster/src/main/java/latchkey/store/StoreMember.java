@@ -167,7 +167,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.KeepRecord _ -> ownWitness && caller.kind() == Identity.Kind.DIRECTORY;
       case StoreRequest.Poll _ -> ownWitness && caller.kind() != Identity.Kind.DIRECTORY;
       case StoreRequest.Fetch _ -> shard.isWitness() && caller.kind() != Identity.Kind.DIRECTORY;
-      case StoreRequest.ListLocks _, StoreRequest.ListPollers _ -> shard.isWitness() && server;
+      case StoreRequest.ListLocks _, StoreRequest.ListPollers _, StoreRequest.ReadNotices _ ->
+          shard.isWitness() && server;
       case StoreRequest.Report _ ->
           shard.isWitness() && (server || around.layout().members(shard).contains(caller.id()));
       case StoreRequest.CountGuess _, StoreRequest.Tell _, StoreRequest.LockHere _ ->
@@ -195,6 +196,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     }
     if (!replica.isLeader()
         && !(request instanceof StoreRequest.Fetch
+            || request instanceof StoreRequest.ReadNotices
             || request instanceof StoreRequest.ListPollers)) {
       return failedFuture(new NotLeaderException());
     }
@@ -205,8 +207,11 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
           atIndex(markIndex, () -> completedFuture(liveAmong(lines, markIndex)));
       case StoreRequest.ConfirmLines(
               StoreRequest.ReadLines(long markIndex, List<Line> lines),
-              var ahead) ->
-          atIndex(markIndex, () -> confirm(lines, markIndex, ahead));
+              var ahead,
+              long known) ->
+          atIndex(
+              markIndex, () -> knowing(known).thenCompose(_ -> confirm(lines, markIndex, ahead)));
+      case StoreRequest.ReadNotices() -> completedFuture(state.noticed());
       case StoreRequest.FindToken(var hash) ->
           completedFuture(new StoreRequest.FoundToken(state.tokens.unspent(hash)));
       case StoreRequest.Account(long markIndex, StoreCommand.Account account) ->
@@ -452,7 +457,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
    */
   private LiveLines liveAmong(List<Line> lines, long markIndex) {
     listAgain(lines);
-    return read(lines, markIndex, state.mirror.view(), summary -> summary.refusal().isEmpty());
+    return read(
+        lines, markIndex, state.knowledge().forLogins(), summary -> summary.refusal().isEmpty());
   }
 
   /** A request shows that its line has a session, whatever the records have said. */
@@ -477,16 +483,28 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
                     && lines.stream().noneMatch(state.drains::awaits),
             PATIENCE_MS)
         .thenCompose(_ -> replica.barrier())
-        .thenApply(_ -> read(lines, markIndex, state.mirror.view().withMarksOf(ahead), _ -> true));
+        .thenApply(_ -> read(lines, markIndex, viewWith(ahead), _ -> true));
+  }
+
+  /** Below level 6 only a witness has notices, so a server sends those that bear on its lines. */
+  private View viewWith(List<Notice> sent) {
+    return sent.isEmpty() ? state.knowledge().forLogins() : state.mirror.view().withMarksOf(sent);
+  }
+
+  private CompletableFuture<Void> knowing(long index) {
+    return progress
+        .await(() -> state.mirror.known() >= index, CATCH_UP_MS)
+        .thenCompose(knows -> knows ? completedFuture(null) : failedFuture(behind()));
   }
 
   private LiveLines read(List<Line> lines, long markIndex, View by, Predicate<LineSummary> wanted) {
     long nowMs = replica.nowMs();
+    long known = state.mirror.outlook().reach();
     return new LiveLines(
         lines.stream()
             .map(
                 line ->
-                    Optional.of(state.lines().summary(line, by, nowMs))
+                    Optional.of(state.lines().summary(line, by, nowMs).knowing(known))
                         .filter(wanted)
                         .filter(_ -> !state.isMisnamed(line, markIndex))
                         .filter(_ -> !state.transfers.isElsewhere(line.device()))

@@ -115,9 +115,12 @@ sealed interface StoreRequest {
   /**
    * Gives {@link LiveLines} with denials too, which no deposed leader could have given. The marks
    * in {@code ahead} count as if the shard had them.
+   *
+   * @param known the shard must know every mark up to this index, if only by notices
    */
   @Since(5)
-  record ConfirmLines(ReadLines read, List<Notice> ahead) implements StoreRequest {}
+  record ConfirmLines(ReadLines read, List<Notice> ahead, @Since(6) long known)
+      implements StoreRequest {}
 
   /** Decided only by a shard that has caught up with the sender's mark index. */
   @Since(5)
@@ -144,4 +147,8 @@ sealed interface StoreRequest {
    */
   @Since(5)
   record ForwardAbroad(Forward forward, int crossings) implements StoreRequest {}
+
+  /** Gives {@link Noticed}. Any member of a witness answers. */
+  @Since(6)
+  record ReadNotices() implements StoreRequest {}
 }

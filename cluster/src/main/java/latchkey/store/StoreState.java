@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import latchkey.consensus.Done;
 import latchkey.consensus.StateMachine;
+import latchkey.feed.Knowledge;
 import latchkey.feed.Mirror;
 import latchkey.feed.Page;
 import latchkey.feed.View;
@@ -47,6 +48,9 @@ final class StoreState implements StateMachine<StoreCommand> {
   private long nowMs;
   private long confirmedAtMs;
   private boolean overridden;
+
+  /** While there are notices, the last confirmation from before them. */
+  private long wholeAtMs;
 
   /** Every other shard of the region has reached this index. */
   private long fencedAt;
@@ -109,6 +113,16 @@ final class StoreState implements StateMachine<StoreCommand> {
 
   LocalLocks localLocks() {
     return localLocks.standing();
+  }
+
+  Knowledge knowledge() {
+    return mirror.knowledge(localLocks());
+  }
+
+  Noticed noticed() {
+    Knowledge known = knowledge();
+    long untilMs = known.isWhole() ? confirmedAtMs : Math.min(confirmedAtMs, wholeAtMs);
+    return new Noticed(mirror.index(), Math.max(0, untilMs), known.ahead());
   }
 
   Lines lines() {
@@ -233,6 +247,7 @@ final class StoreState implements StateMachine<StoreCommand> {
       throw Home.outdated();
     }
     Refusal locked = home.enforcedLocks().against(redeem.line());
+    locked = locked != null ? locked : noticedAgainst(redeem);
     Redemption it = tokens.redeem(locked == null ? redeem : redeem.forbidden(locked), nowMs);
     if (!it.isFound()
         && drains.awaits(redeem)
@@ -244,6 +259,13 @@ final class StoreState implements StateMachine<StoreCommand> {
     return opened && deposits.take(id, redeem.record(), it.tokenId(), nowMs)
         ? it.withDeposit()
         : it;
+  }
+
+  /** So that no login is opened behind a yes that allowed for a notice, and that a server keeps. */
+  private @Nullable Refusal noticedAgainst(StoreCommand.Redeem redeem) {
+    return mirror.outlook().isEmpty() || !Feature.NOTICES_EVERYWHERE.isOnAt(level())
+        ? null
+        : tokens.unspent(redeem.hash()).map(mirror.outlook().marks()::against).orElse(null);
   }
 
   @Override
@@ -357,6 +379,7 @@ final class StoreState implements StateMachine<StoreCommand> {
         transfers.freeze().onlyWith(Feature.GROWTH),
         drains.freeze().onlyWith(Feature.DRAINS),
         mirror.freezeOutlook().onlyWith(Feature.MARKS_AHEAD),
+        FrozenPart.ofLongs(wholeAtMs).onlyWith(Feature.NOTICES_EVERYWHERE),
         FrozenPart.ofLongs(fencedAt, fencedAbroadAt, owedIndex).onlyWith(Feature.LOGIN_NAMES));
   }
 
@@ -379,6 +402,7 @@ final class StoreState implements StateMachine<StoreCommand> {
     if (Feature.MARKS_AHEAD.isOnAt(version - 1)) {
       mirror.restoreOutlook(in);
     }
+    wholeAtMs = Feature.NOTICES_EVERYWHERE.isOnAt(version - 1) ? in.readLong() : 0;
     fencedAt = Feature.LOGIN_NAMES.isOnAt(version - 1) ? in.readLong() : 0;
     fencedAbroadAt = Feature.LOGIN_NAMES.isOnAt(version - 1) ? in.readLong() : 0;
     owedIndex = Feature.LOGIN_NAMES.isOnAt(version - 1) ? in.readLong() : 0;
@@ -387,7 +411,9 @@ final class StoreState implements StateMachine<StoreCommand> {
 
   private void accept(Page page) {
     View before = mirror.view();
+    long completeUntilMs = mirror.outlook().isEmpty() ? confirmedAtMs : wholeAtMs;
     mirror.accept(page);
+    wholeAtMs = mirror.outlook().isEmpty() ? 0 : completeUntilMs;
     lines.follow(before, nowMs);
     localLocks.follow(before);
     migrateIfDue();

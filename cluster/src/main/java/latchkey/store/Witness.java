@@ -185,9 +185,10 @@ final class Witness {
                 < RegionReport.Server.SILENT_MS);
   }
 
-  /** Other shards need none, since servers give them the marks that a read needs. */
+  /** Below level 6, servers give other shards the marks that a read needs. */
   private boolean lacksNotices(Identity caller, StoreRequest.Poll poll) {
-    return caller.kind() == Identity.Kind.SERVER
+    return (caller.kind() == Identity.Kind.SERVER
+            || Feature.NOTICES_EVERYWHERE.isOnAt(state.level()))
         && !state.mirror.outlook().isEmpty()
         && poll.known() != 0
         && poll.known() < state.mirror.known();

@@ -13,19 +13,22 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.Iterator;
+import java.util.Optional;
 import java.util.function.Consumer;
 import latchkey.model.Digest;
 import latchkey.model.Keyring;
+import latchkey.model.LocalLocks;
 import latchkey.wire.Bytes;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import latchkey.wire.MalformedException;
+import latchkey.wire.Since;
 
 /**
  * A backup of one view, and the format of its file: a magic number, a feature level, a heading, an
  * empty sealed frame that tests the key, one sealed frame for each part of the view's {@link
- * Image}, and the SHA-256 of all that.
+ * Image}, one for any notices beyond the view, and the SHA-256 of all that.
  *
  * <p>A frame opens only under its own heading and in its own place. The hash needs no key, so that
  * whoever stores the file can check it, and so that damage is not taken for a wrong key.
@@ -35,11 +38,17 @@ public final class Backup {
    * What anyone may read of a backup.
    *
    * @param timeMs it holds every change that was saved before this time
+   * @param noticed whether it also holds the notices of some later changes
    */
-  public record Heading(String cluster, long index, long timeMs, int parts) {}
+  public record Heading(
+      String cluster, long index, long timeMs, int parts, @Since(6) boolean noticed) {
+    private int frames() {
+      return noticed ? parts + 1 : parts;
+    }
+  }
 
   /** A backup that has been opened. */
-  public record Contents(Heading heading, View view) {}
+  public record Contents(Heading heading, View view, Optional<Page.Ahead> ahead) {}
 
   private record Head(int level, Heading heading) {
     String context(int frame) {
@@ -48,20 +57,32 @@ public final class Backup {
   }
 
   private static final Codec<Heading> HEADINGS = Codec.of(Heading.class);
+  private static final Codec<Page.Ahead> AHEAD = Codec.of(Page.Ahead.class);
   private static final int MAGIC = 0x4c4b424b; // "LKBK"
   private static final int MAX_FRAME_BYTES = 32 << 20;
   private static final int KEY_TEST = -1;
   private static final String DAMAGED = "it is damaged";
 
   private final Image image;
+  private final Page.Ahead ahead;
   private final Head head;
   private final Keyring keyring;
 
-  /** Cheap: a piece is made only when it is asked for, on whichever thread asks. */
+  /** Of a view with nothing ahead of it. */
   public Backup(View view, String cluster, long timeMs, Keyring keyring) {
+    this(new Knowledge(LocalLocks.NONE, Outlook.NONE, view), cluster, timeMs, keyring);
+  }
+
+  /** Cheap: a piece is made only when it is asked for, on whichever thread asks. */
+  public Backup(Knowledge known, String cluster, long timeMs, Keyring keyring) {
     this.keyring = keyring;
+    View view = known.view();
     image = new Image(view);
-    head = new Head(view.level(), new Heading(cluster, view.index(), timeMs, image.partCount()));
+    ahead = known.ahead();
+    boolean noticed = !known.isWhole() && Feature.NOTICES_EVERYWHERE.isOnAt(view.level());
+    head =
+        new Head(
+            view.level(), new Heading(cluster, view.index(), timeMs, image.partCount(), noticed));
   }
 
   public Heading heading() {
@@ -69,11 +90,14 @@ public final class Backup {
   }
 
   public int pieceCount() {
-    return 1 + image.partCount();
+    return 1 + heading().frames();
   }
 
   /** The file is its pieces in order, and then their hash. */
   public byte[] piece(int number) {
+    if (number > image.partCount()) {
+      return sealed(number - 1, AHEAD.encode(ahead, head.level()));
+    }
     if (number > 0) {
       return sealed(number - 1, image.part(number - 1).bytes());
     }
@@ -122,14 +146,19 @@ public final class Backup {
           "none of this cluster's sealing keys opens it. Its key has been dropped, or its heading was altered");
     }
     var parts = new ArrayList<Page.Part>();
-    for (int part = 0; part < heading.parts(); part++) {
+    Optional<Page.Ahead> ahead = Optional.empty();
+    for (int frame = 0; frame < heading.frames(); frame++) {
       byte[] bytes =
           keyring
-              .open(Keyring.Purpose.BACKUP, head.context(part), frames.get(1 + part))
+              .open(Keyring.Purpose.BACKUP, head.context(frame), frames.get(1 + frame))
               .orElseThrow(() -> new IOException("it was altered after it was sealed"));
-      parts.add(new Page.Part(heading.index(), part, heading.parts(), bytes));
+      if (frame < heading.parts()) {
+        parts.add(new Page.Part(heading.index(), frame, heading.parts(), bytes));
+      } else {
+        ahead = Optional.of(AHEAD.decode(bytes, head.level()));
+      }
     }
-    return new Contents(heading, Image.assemble(parts));
+    return new Contents(heading, Image.assemble(parts), ahead);
   }
 
   private static Head read(InputStream file, Consumer<Bytes> frames) throws IOException {
@@ -137,7 +166,7 @@ public final class Backup {
     var in = new DataInputStream(new DigestInputStream(file, hash));
     try {
       Head head = readHead(in);
-      for (int frame = KEY_TEST; frame < head.heading().parts(); frame++) {
+      for (int frame = KEY_TEST; frame < head.heading().frames(); frame++) {
         frames.accept(new Bytes(readFrame(in)));
       }
       byte[] expected = hash.digest();

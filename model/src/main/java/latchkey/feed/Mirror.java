@@ -4,6 +4,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import latchkey.model.LocalLocks;
 import latchkey.model.Mark;
 import latchkey.model.Refused;
 import latchkey.wire.Codec;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One process's copy of the directory's state. It moves only forward, and only from one view that
  * the directory really had to a later one, so its index says exactly which marks it holds.
  *
- * <p>One thread changes it. Any may call {@link #view}, {@link #outlook} and {@link #touches}.
+ * <p>One thread changes it. Any may call {@link #knowledge}, its parts and {@link #touches}.
  */
 public final class Mirror {
   /** Told of each move, after it is made. */
@@ -68,6 +69,11 @@ public final class Mirror {
   /** Read it before the view: it is emptied only once the view has all that it told of. */
   public Outlook outlook() {
     return outlook;
+  }
+
+  /** The locks must have been read just before: one leaves them only once it is in the view. */
+  public Knowledge knowledge(LocalLocks localLocks) {
+    return new Knowledge(localLocks, outlook, view);
   }
 
   /** Up to this index, every mark is in the view or in the outlook. */
@@ -128,7 +134,7 @@ public final class Mirror {
       case Page.Part part -> collect(part);
       case Page.Ahead ahead -> {
         if (ahead.after() <= known() && known() < ahead.reach()) {
-          outlook = outlook.with(ahead, known());
+          outlook = new Outlook(outlook, ahead, known());
         }
       }
     }

@@ -3,22 +3,30 @@ package latchkey.feed;
 import java.util.List;
 import latchkey.model.Edit;
 import latchkey.model.Mark;
+import latchkey.model.Prefix;
+import latchkey.wire.Since;
 
 /**
  * All that the delta at this index may take away, without its bulk.
  *
  * @param marks written or implied
- * @param rules its edits of principals, roles and grants
- * @param regrouped the devices that it takes out of a group
+ * @param rules its edits of everything but devices
+ * @param regrouped the devices whose groups it changes
  * @param moved the devices that it removes or moves, or that lose an address to another
+ * @param taken the addresses that networks lose to other records
  */
 public record Notice(
-    long index, List<Mark> marks, List<Edit> rules, List<Groups> regrouped, List<String> moved) {
+    long index,
+    List<Mark> marks,
+    List<Edit> rules,
+    List<Groups> regrouped,
+    List<String> moved,
+    @Since(6) List<Prefix> taken) {
   /** All the groups that a device is then in. */
   public record Groups(String device, List<String> groups) {}
 
   static Notice of(long index, List<Mark> marks) {
-    return new Notice(index, marks, List.of(), List.of(), List.of());
+    return new Notice(index, marks, List.of(), List.of(), List.of(), List.of());
   }
 
   boolean changesRights() {
@@ -26,6 +34,6 @@ public record Notice(
   }
 
   boolean isEmpty() {
-    return marks.isEmpty() && moved.isEmpty() && !changesRights();
+    return marks.isEmpty() && moved.isEmpty() && taken.isEmpty() && !changesRights();
   }
 }

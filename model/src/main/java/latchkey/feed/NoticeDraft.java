@@ -9,6 +9,7 @@ import latchkey.model.Mark;
 import latchkey.model.Place;
 import latchkey.model.Prefix;
 import latchkey.model.Subject;
+import latchkey.wire.Feature;
 
 /** Works out the {@link Notice} of one change to an estate, a chunk at a time. */
 final class NoticeDraft {
@@ -17,10 +18,13 @@ final class NoticeDraft {
   private final List<Edit> rules = new ArrayList<>();
   private final List<Notice.Groups> regrouped = new ArrayList<>();
   private final List<String> moved = new ArrayList<>();
+  private final List<Prefix> taken = new ArrayList<>();
+  private final boolean exact;
   private boolean whole = true;
 
-  NoticeDraft(Estate base) {
-    this.base = base;
+  NoticeDraft(View before) {
+    base = before.estate();
+    exact = Feature.NOTICES_EVERYWHERE.isOnAt(before.level());
   }
 
   void add(List<Edit> chunk) {
@@ -31,15 +35,21 @@ final class NoticeDraft {
         case Edit.RemoveDevice(String name) -> moved.add(name);
         case Edit.PutPrincipal _,
             Edit.RemovePrincipal _,
+            Edit.PutEnrolment _,
             Edit.PutRole _,
             Edit.RemoveRole _,
             Edit.PutGrant _,
             Edit.RemoveGrant _ ->
             rules.add(edit);
-        case Edit.PutPlatform _, Edit.RemovePlatform _, Edit.PutUpstream _, Edit.RemoveUpstream _ ->
-            whole = false;
-        // What these end, they end by the marks that they imply.
-        case Edit.PutEnrolment _, Edit.PutKeys _, Edit.ResealCodeSecret _, Edit.ResealDevice _ -> {}
+        case Edit.PutPlatform _,
+            Edit.RemovePlatform _,
+            Edit.PutUpstream _,
+            Edit.RemoveUpstream _ -> {
+          rules.add(edit);
+          whole = exact;
+        }
+        // What new keys end, they end by the marks that they imply.
+        case Edit.PutKeys _, Edit.ResealCodeSecret _, Edit.ResealDevice _ -> {}
       }
     }
   }
@@ -50,14 +60,14 @@ final class NoticeDraft {
   }
 
   int size() {
-    return rules.size() + regrouped.size() + moved.size();
+    return rules.size() + regrouped.size() + moved.size() + taken.size();
   }
 
   /** A device that the change marks is also one that it moves, which is shorter to say. */
   Notice done(long index, List<Mark> implied) {
     List<Mark> marks =
         implied.stream().filter(it -> it.subject().kind() != Subject.Kind.DEVICE).toList();
-    return new Notice(index, marks, rules, regrouped, moved);
+    return new Notice(index, marks, rules, regrouped, moved, taken);
   }
 
   private void put(Device device) {
@@ -66,7 +76,10 @@ final class NoticeDraft {
         && Place.of(old).equals(Place.of(device))
         && old.addresses().equals(device.addresses())
         && old.upstream().equals(device.upstream())) {
-      if (!device.groups().containsAll(old.groups())) {
+      // A grant that goes ahead may name a group that the device has only just joined.
+      if (exact
+          ? !device.groups().equals(old.groups())
+          : !device.groups().containsAll(old.groups())) {
         regrouped.add(new Notice.Groups(device.name(), device.groups()));
       }
       return;
@@ -76,7 +89,12 @@ final class NoticeDraft {
     }
     for (Prefix address : device.addresses()) {
       Device holder = base.deviceAt(address);
-      if (holder != null && !holder.name().equals(device.name())) {
+      if (holder == null || holder.name().equals(device.name())) {
+        continue;
+      }
+      if (exact && !holder.prefix().isHost() && !holder.addresses().contains(address)) {
+        taken.add(address);
+      } else {
         moved.add(holder.name());
       }
     }

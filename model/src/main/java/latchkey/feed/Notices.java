@@ -105,12 +105,12 @@ public final class Notices {
     long index = before.index() + 1;
     return switch (delta) {
       case Delta.Edited(List<Edit> edits) -> {
-        var draft = new NoticeDraft(before.estate());
+        var draft = new NoticeDraft(before);
         draft.add(edits);
         yield finish(draft, index, marks);
       }
       case Delta.Staged(long bulk, List<Edit> edits) -> {
-        drafts.computeIfAbsent(bulk, _ -> new NoticeDraft(before.estate())).add(edits);
+        drafts.computeIfAbsent(bulk, _ -> new NoticeDraft(before)).add(edits);
         yield Notice.of(index, marks);
       }
       case Delta.SwitchedOn(long bulk) -> finish(draftOf(bulk, before), index, marks);
@@ -125,7 +125,7 @@ public final class Notices {
     if (draft == null
         || draft.base != before.estate()
         || draft.chunks != before.chunksOf(bulk).size()) {
-      draft = new NoticeDraft(before.estate());
+      draft = new NoticeDraft(before);
       before.chunksOf(bulk).forEach(draft::add);
     }
     return draft;

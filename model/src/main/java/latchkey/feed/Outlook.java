@@ -4,15 +4,14 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
-import latchkey.model.Device;
-import latchkey.model.Edit;
 import latchkey.model.Estate;
-import latchkey.model.EstateEditor;
 import latchkey.model.Line;
-import latchkey.model.Mark;
 import latchkey.model.Marks;
+import latchkey.model.Prefix;
 import latchkey.model.Subject;
 import latchkey.model.Table;
 import org.jspecify.annotations.Nullable;
@@ -22,37 +21,69 @@ import org.jspecify.annotations.Nullable;
  * and safe to share between threads.
  */
 public final class Outlook {
-  public static final Outlook NONE =
-      new Outlook(
-          new Page.Ahead(0, 0, Chain.UNKNOWN, List.of()),
-          Marks.NONE,
-          Table.empty(),
-          Table.empty(),
-          Table.empty());
+  public static final Outlook NONE = new Outlook();
 
   /** The notices about one principal or device, the newest first. */
   private record About(Notice notice, @Nullable About earlier) {}
-
-  private record Ruled(Estate base, Estate ahead) {}
 
   private final Page.Ahead all;
   private final Marks marks;
   private final Table<String, About> principals;
   private final Table<String, About> devices;
   private final Table<String, Long> movedAt;
-  private volatile @Nullable Ruled ruled;
+  private final Table<Prefix, Long> takenAt;
+  private final Set<Integer> takenLengths = new HashSet<>();
+  private final Overlays overlays;
 
-  private Outlook(
-      Page.Ahead all,
-      Marks marks,
-      Table<String, About> principals,
-      Table<String, About> devices,
-      Table<String, Long> movedAt) {
-    this.all = all;
-    this.marks = marks;
-    this.principals = principals;
-    this.devices = devices;
-    this.movedAt = movedAt;
+  private Outlook() {
+    all = new Page.Ahead(0, 0, Chain.UNKNOWN, List.of());
+    marks = Marks.NONE;
+    principals = Table.empty();
+    devices = Table.empty();
+    movedAt = Table.empty();
+    takenAt = Table.empty();
+    overlays = new Overlays();
+  }
+
+  /** Adds what the page says beyond the index up to which the mirror knows the history. */
+  Outlook(Outlook old, Page.Ahead page, long known) {
+    var notices = new ArrayList<>(old.all.notices());
+    Marks more = old.marks;
+    var byPrincipal = old.principals.edit();
+    var byDevice = old.devices.edit();
+    var moved = old.movedAt.edit();
+    var taken = old.takenAt.edit();
+    takenLengths.addAll(old.takenLengths);
+    for (Notice notice : page.notices()) {
+      if (notice.index() <= known) {
+        continue;
+      }
+      notices.add(notice);
+      more = more.with(notice.marks(), notice.index()).withOwnersOf(notice.marks(), notice.index());
+      notice.moved().forEach(device -> moved.put(device, notice.index()));
+      for (Prefix address : notice.taken()) {
+        taken.put(address, notice.index());
+        takenLengths.add(address.length());
+      }
+      notice.marks().stream()
+          .collect(groupingBy(mark -> mark.subject().owner()))
+          .forEach(
+              (owner, own) -> {
+                boolean isADevice = owner.kind() == Subject.Kind.DEVICE;
+                var table = isADevice ? byDevice : byPrincipal;
+                String name = isADevice ? owner.device() : owner.principal();
+                table.put(name, new About(Notice.of(notice.index(), own), table.get(name)));
+              });
+    }
+    all =
+        new Page.Ahead(
+            old.isEmpty() ? known : old.all.after(), page.reach(), page.chain(), notices);
+    marks = more;
+    principals = byPrincipal.done();
+    devices = byDevice.done();
+    movedAt = moved.done();
+    takenAt = taken.done();
+    overlays = old.isEmpty() ? new Overlays() : old.overlays;
   }
 
   public boolean isEmpty() {
@@ -66,15 +97,43 @@ public final class Outlook {
 
   /** Whether the view's word on this line may be out of date. */
   public boolean concerns(Line line, View view) {
+    return concerns(line, view, 0);
+  }
+
+  /** The same for a word that allowed for the marks up to this index. */
+  public boolean concerns(Line line, View view, long allowedFor) {
     return !isEmpty()
-        && (principals.get(line.user()) != null
-            || namesOf(line, view).anyMatch(it -> devices.get(it) != null)
-            || movedAt.get(line.device()) != null);
+        && (isAfter(principals.get(line.user()), allowedFor)
+            || namesOf(line, view).anyMatch(it -> isAfter(devices.get(it), allowedFor))
+            || moves(line, 0));
   }
 
   /** Whether a later delta moves the device. Which logins that ends, only the delta can show. */
   public boolean moves(String device, long afterIndex) {
     return !isEmpty() && requireNonNullElse(movedAt.get(device), 0L) > afterIndex;
+  }
+
+  /** The same for a line's device, or for its box in a network. */
+  public boolean moves(Line line, long afterIndex) {
+    if (moves(line.device(), afterIndex)) {
+      return true;
+    }
+    if (takenLengths.isEmpty() || line.box().isEmpty()) {
+      return false;
+    }
+    Prefix box = Prefix.parse(line.box());
+    return takenLengths.stream()
+        .anyMatch(it -> requireNonNullElse(takenAt.get(box.shortenedTo(it)), 0L) > afterIndex);
+  }
+
+  /** Whether a mark revokes anything of the principal's, and so retires its plain name. */
+  boolean revokesAnythingOf(String principal) {
+    for (About about = principals.get(principal); about != null; about = about.earlier()) {
+      if (about.notice().marks().stream().anyMatch(mark -> mark.kind().revokes())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The marks on these lines' devices, and on their users and those users' credentials. */
@@ -89,16 +148,13 @@ public final class Outlook {
   }
 
   /** The view's estate, with the principals, groups and policy that are on their way. */
-  public Estate estateOver(View view) {
-    if (isEmpty()) {
-      return view.estate();
-    }
-    Ruled known = ruled;
-    if (known == null || known.base() != view.estate()) {
-      known = new Ruled(view.estate(), withRules(view));
-      ruled = known;
-    }
-    return known.ahead();
+  Estate estateOver(View view) {
+    return isEmpty() ? view.estate() : overlays.estate(view, this);
+  }
+
+  /** For judging the view's logins, and nothing else. */
+  View marksOver(View view) {
+    return isEmpty() ? view : overlays.marked(view, this);
   }
 
   /** For a follower that knows the history up to this index. */
@@ -107,7 +163,8 @@ public final class Outlook {
     return new Page.Ahead(Math.max(index, all.after()), reach(), chain(), later);
   }
 
-  long reach() {
+  /** The index of the last delta that it tells of, or 0. */
+  public long reach() {
     return all.reach();
   }
 
@@ -115,65 +172,18 @@ public final class Outlook {
     return all.chain();
   }
 
-  /** With what the page says beyond the index up to which the mirror knows the history. */
-  Outlook with(Page.Ahead page, long known) {
-    var notices = new ArrayList<>(all.notices());
-    Marks more = marks;
-    var byPrincipal = principals.edit();
-    var byDevice = devices.edit();
-    var moved = movedAt.edit();
-    for (Notice notice : page.notices()) {
-      if (notice.index() <= known) {
-        continue;
-      }
-      notices.add(notice);
-      // A job's new sign-in must be newer than a lock on its key that was released.
-      List<Mark> onKeys =
-          notice.marks().stream().filter(it -> it.subject().kind() == Subject.Kind.KEY).toList();
-      more = more.with(notice.marks(), notice.index()).withOwnersOf(onKeys, notice.index());
-      notice.moved().forEach(device -> moved.put(device, notice.index()));
-      notice.marks().stream()
-          .collect(groupingBy(mark -> mark.subject().owner()))
-          .forEach(
-              (owner, own) -> {
-                boolean isADevice = owner.kind() == Subject.Kind.DEVICE;
-                var table = isADevice ? byDevice : byPrincipal;
-                String name = isADevice ? owner.device() : owner.principal();
-                table.put(name, new About(Notice.of(notice.index(), own), table.get(name)));
-              });
-    }
-    var joined =
-        new Page.Ahead(isEmpty() ? known : all.after(), page.reach(), page.chain(), notices);
-    return new Outlook(joined, more, byPrincipal.done(), byDevice.done(), moved.done());
-  }
-
   /** A mark on a device also reaches the records that have taken its boxes. */
   private static Stream<String> namesOf(Line line, View view) {
     return view.estate().lineages().namesBehind(line.device()).stream();
+  }
+
+  private static boolean isAfter(@Nullable About newest, long index) {
+    return newest != null && newest.notice().index() > index;
   }
 
   private static void addAll(@Nullable About newest, List<Notice> found) {
     for (About about = newest; about != null; about = about.earlier()) {
       found.add(about.notice());
     }
-  }
-
-  private Estate withRules(View view) {
-    List<Notice> coming =
-        after(view.index()).notices().stream().filter(Notice::changesRights).toList();
-    if (coming.isEmpty()) {
-      return view.estate();
-    }
-    var editor = new EstateEditor(view.estate());
-    for (Notice notice : coming) {
-      notice.rules().forEach(editor::apply);
-      for (Notice.Groups it : notice.regrouped()) {
-        Device device = view.estate().devices().get(it.device());
-        if (device != null) {
-          editor.apply(new Edit.PutDevice(device.withGroups(it.groups())));
-        }
-      }
-    }
-    return editor.done();
   }
 }

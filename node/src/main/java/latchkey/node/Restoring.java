@@ -24,14 +24,17 @@ import latchkey.config.SecretFile;
 import latchkey.config.ServerConfig;
 import latchkey.consensus.Surroundings;
 import latchkey.consensus.disk.DataDirectory;
+import latchkey.directory.NoticedDenials;
 import latchkey.directory.RestoredLog;
 import latchkey.feed.Backup;
 import latchkey.feed.Eras;
+import latchkey.feed.Knowledge;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.linux.DurableFile;
 import latchkey.model.Keyring;
 import latchkey.model.Layout;
+import latchkey.model.LocalLocks;
 import latchkey.model.Refused;
 import latchkey.model.Resealing;
 import latchkey.restore.AuditSources;
@@ -113,6 +116,7 @@ public final class Restoring implements AutoCloseable {
         throw new IOException(file + " cannot be restored: " + e.getMessage(), e);
       }
       take("backup " + file, backup.view());
+      backup.ahead().ifPresent(mirror::accept);
       backupView = backup.view();
       backupTimeMs = backup.heading().timeMs();
       completeUntilMs = backupTimeMs;
@@ -158,6 +162,7 @@ public final class Restoring implements AutoCloseable {
     droppedKeyIn(mirror.view())
         .ifPresent(why -> notes.addFirst("The result does not serve as it is: " + why + "."));
     var basis = new Basis(mirror.view());
+    Knowledge known = mirror.knowledge(LocalLocks.NONE);
     views.forEach((source, view) -> addDenials(source, view, basis));
     var standIn = new byte[STAND_IN_SECRET_BYTES];
     around.random().nextBytes(standIn);
@@ -165,8 +170,12 @@ public final class Restoring implements AutoCloseable {
     var replay = new Replay(mirror, planner);
     LaterRecords later = readAudit(basis, auditFiles);
     int replayed = replay.run(later);
-    newestIndex = later.newestIndex();
+    newestIndex = Math.max(later.newestIndex(), known.outlook().reach());
     notes.addAll(replay.notes());
+    new NoticedDenials(known)
+        .addTo(mirror, basis.index())
+        .forEach(
+            step -> notes.add("A region in a catch-up knew of later changes, which add: " + step));
     Instant until = Instant.ofEpochMilli(completeUntilMs);
     return new Findings(sources, basis.index(), replayed, until, Eras.of(basis.index()) > 0, notes);
   }

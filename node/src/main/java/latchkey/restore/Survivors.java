@@ -20,6 +20,7 @@ import latchkey.model.Layout;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.store.StoreClient;
+import latchkey.wire.Feature;
 
 /** Asks the members that still run what they hold. It changes nothing. Call it on the loop. */
 public record Survivors(Surroundings around) {
@@ -42,7 +43,7 @@ public record Survivors(Surroundings around) {
         directory.members(), it -> directory.describe(it).thenApply(MemberStatus::term));
   }
 
-  /** Brings the mirror up to the furthest witness that answers. Never fails. */
+  /** Brings the mirror up to the furthest witness that answers, notices included. Never fails. */
   public CompletableFuture<List<Testimony>> catchUp(Mirror mirror) {
     var all = new ArrayList<Testimony>();
     CompletableFuture<?> heard = completedFuture(all);
@@ -103,6 +104,10 @@ public record Survivors(Surroundings around) {
 
   /** In the witness's own time, which is read first. This machine's clock may be wrong. */
   private CompletableFuture<Long> confirmedAtMs(StoreClient witness, Mirror mirror) {
+    if (Feature.NOTICES_EVERYWHERE.isOnAt(mirror.level())) {
+      return positive(witness.members(), member -> takeNotices(witness, member, mirror))
+          .thenApply(times -> times.values().stream().max(Comparator.naturalOrder()).orElse(0L));
+    }
     return positive(witness.members(), member -> GroupTime.at(member, around))
         .thenApply(times -> times.values().stream().min(Comparator.naturalOrder()).orElse(0L))
         .thenCompose(
@@ -115,6 +120,20 @@ public record Survivors(Surroundings around) {
                                 ? 0
                                 : Math.max(0, askedAtMs - report.confirmationAgeMs())))
         .exceptionally(_ -> 0L);
+  }
+
+  /**
+   * A confirmation may rest on notices, so only the member can say until when its view is whole.
+   */
+  private static CompletableFuture<Long> takeNotices(
+      StoreClient witness, String member, Mirror mirror) {
+    return witness
+        .noticesOf(member)
+        .thenApply(
+            noticed -> {
+              mirror.accept(noticed.ahead());
+              return noticed.markIndex() > mirror.index() ? 0 : noticed.completeUntilMs();
+            });
   }
 
   /** The members that answer with a number above 0. */

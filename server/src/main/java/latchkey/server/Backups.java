@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import latchkey.feed.Backup;
-import latchkey.feed.View;
+import latchkey.feed.Knowledge;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.SignIn;
@@ -65,27 +65,46 @@ public final class Backups {
   }
 
   /**
-   * A time before which every saved change is in the mirror. With no majority it is that of the
-   * last confirmation: a backup is worth most when the directory has just been lost.
+   * A time before which every saved change is in the view. With no majority it is that of the last
+   * confirmation which needed no notice: a backup is worth most when the directory has just been
+   * lost.
    */
   private CompletableFuture<Long> completeUntilMs() {
-    long confirmedAtMs = core.lease.timeMs() - core.lease.confirmationAgeMs();
     if (core.lease.standing() != Standing.CURRENT) {
-      return completedFuture(confirmedAtMs);
+      return wholeAtMs();
     }
     return core.directory
         .checkMajority()
         .thenCompose(majority -> changes.viewAt(majority).thenApply(_ -> majority.timeMs()))
-        .exceptionally(_ -> confirmedAtMs);
+        .exceptionallyCompose(_ -> wholeAtMs());
+  }
+
+  /** A server that started in a catch-up has to ask its witness. */
+  private CompletableFuture<Long> wholeAtMs() {
+    CompletableFuture<Long> found = completedFuture(core.foresight.wholeAtMs());
+    for (String member : core.witness.members()) {
+      found = found.thenCompose(it -> it != 0 ? completedFuture(it) : wholeAtMsBy(member));
+    }
+    return found;
+  }
+
+  private CompletableFuture<Long> wholeAtMsBy(String member) {
+    return core.witness
+        .noticesOf(member)
+        .handle(
+            (it, failure) ->
+                failure == null && it.markIndex() <= core.mirror.index()
+                    ? it.completeUntilMs()
+                    : 0);
   }
 
   private Begun hold(String cluster, long timeMs) {
-    View view = core.view();
-    if (!Feature.BACKUPS.isOnAt(view.level())) {
+    Knowledge known = core.knowledge();
+    if (!Feature.BACKUPS.isOnAt(known.view().level())) {
       throw new Refused(
           Refusal.CONFLICT, "A backup needs feature level 3. Run 'latchkey upgrade' first.");
     }
-    var backup = new Backup(view, cluster, timeMs, core.keyring);
+    var backup = new Backup(known, cluster, timeMs, core.keyring);
     String id = HexFormat.of().toHexDigits(core.around.random().nextLong());
     held.put(id, new Held(backup, core.loop.monotonicMs()));
     if (held.size() > MAX_HELD) {

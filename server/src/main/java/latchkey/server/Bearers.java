@@ -105,7 +105,7 @@ public final class Bearers {
   }
 
   private Authority authorityOf(SignIn signIn) {
-    return Authority.of(core.foresight.estate(), signIn.principal());
+    return core.knowledge().authorityOf(signIn);
   }
 
   void auditRefusal(String credential, String event, String source, Refusal refusal) {

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import latchkey.consensus.Done;
 import latchkey.consensus.MemberStatus;
 import latchkey.consensus.Surroundings;
+import latchkey.feed.Knowledge;
 import latchkey.feed.Mirror;
 import latchkey.feed.Page;
 import latchkey.feed.View;
@@ -220,6 +221,19 @@ public final class Broker {
     return core.view();
   }
 
+  /** With the notices and the local locks, which the view lacks. */
+  public Knowledge knowledge() {
+    return core.knowledge();
+  }
+
+  /** Succeeds once the shard knows every saved mark that this server does. */
+  public CompletableFuture<?> onceKnownBy(Layout.Shard shard) {
+    Knowledge known = knowledge();
+    return known.isWhole()
+        ? completedFuture(Done.DONE)
+        : core.loop.call(() -> core.shard(shard).confirmLines(known, List.of(), Core.HOLD_MS));
+  }
+
   public Status status() {
     long ageMs = core.lease.confirmationAgeMs();
     return new Status(
@@ -392,8 +406,8 @@ public final class Broker {
     @Override
     public void renewed(Renewal renewal, long sentAtMs) {
       arrivals.reached(core.mirror.index());
-      core.foresight.renewed(sentAtMs + renewal.leaseMs());
       core.lease.renew(renewal, sentAtMs);
+      core.foresight.renewed(sentAtMs + renewal.leaseMs());
       core.pressure.heard(renewal.backlogMs());
       spreading.heard(renewal.overShare());
       wellness.renewed();

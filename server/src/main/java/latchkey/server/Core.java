@@ -15,6 +15,7 @@ import java.util.function.Function;
 import latchkey.audit.Health;
 import latchkey.consensus.Surroundings;
 import latchkey.directory.DirectoryClient;
+import latchkey.feed.Knowledge;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Device;
@@ -78,7 +79,7 @@ final class Core {
     around.level().follow(mirror::level);
     around.layouts().follow(() -> mirror.view().growths());
     lease = new Lease(loop, settings);
-    foresight = new Foresight(loop, mirror, lease);
+    foresight = new Foresight(loop, this::knowledge, lease);
     localLocks = new AtomicReference<>(LocalLocks.NONE);
     progress = new Gate(loop);
     turns = new Turns(loop);
@@ -117,6 +118,12 @@ final class Core {
     return lease.standing() == Standing.CURRENT;
   }
 
+  /** Whoever grants anything asks this, after the lease. */
+  Knowledge knowledge() {
+    return mirror.knowledge(localLocks());
+  }
+
+  /** For names, homes and plans. It may lack marks and rights that {@link #knowledge} has. */
   View view() {
     return mirror.view();
   }
@@ -133,9 +140,7 @@ final class Core {
 
   /** Why this sign-in cannot be used in this region now, or null. */
   @Nullable Refusal againstUse(SignIn signIn) {
-    return localLocks().holds(signIn.principal())
-        ? Refusal.LOCKED
-        : foresight.againstUse(signIn, lease.timeMs());
+    return knowledge().againstUse(signIn, lease.timeMs());
   }
 
   StoreClient shard(Layout.Shard shard) {

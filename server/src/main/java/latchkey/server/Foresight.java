@@ -2,84 +2,91 @@ package latchkey.server;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import latchkey.feed.Mirror;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import latchkey.feed.Knowledge;
 import latchkey.feed.Outlook;
 import latchkey.model.Estate;
 import latchkey.model.Line;
-import latchkey.model.Marks;
 import latchkey.model.Occasion;
 import latchkey.model.Policy;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
-import latchkey.model.SignIn;
-import latchkey.model.Subject;
 import latchkey.runtime.Loop;
+import latchkey.store.LiveLines;
 import latchkey.store.StoreClient;
 import latchkey.store.StoreCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds requests to the mirror's {@link Outlook}, on which a lease may rest during a long catch-up.
- * Shards judge by their views alone, so a server must. Any thread may ask, after it has read the
- * lease and before it reads the view.
+ * Holds devices' requests and mints to the mirror's {@link Outlook}, on which a lease may rest
+ * during a long catch-up. Any thread may ask, after it has read the lease.
  */
 final class Foresight {
   private final Loop loop;
-  private final Mirror mirror;
+  private final Supplier<Knowledge> knowledge;
   private final Lease lease;
 
   /** The end of the last lease that rested on the view alone. */
   private volatile long wholeLeaseEndMs = Long.MIN_VALUE;
 
-  Foresight(Loop loop, Mirror mirror, Lease lease) {
+  private volatile long wholeAtMs;
+
+  Foresight(Loop loop, Supplier<Knowledge> knowledge, Lease lease) {
     this.lease = lease;
     this.loop = loop;
-    this.mirror = mirror;
+    this.knowledge = knowledge;
   }
 
-  /** Call it on the loop. */
+  /** Call it on the loop, once the lease has been renewed. */
   void renewed(long leaseEndMs) {
-    if (mirror.outlook().isEmpty() && leaseEndMs > wholeLeaseEndMs) {
-      wholeLeaseEndMs = leaseEndMs;
+    if (knowledge.get().isWhole()) {
+      wholeLeaseEndMs = Math.max(wholeLeaseEndMs, leaseEndMs);
+      wholeAtMs = lease.timeMs() - lease.confirmationAgeMs();
     }
+  }
+
+  /**
+   * The view has every change that was saved before this time of the witness's. 0 if this server
+   * has had no lease that rested on its view alone.
+   */
+  long wholeAtMs() {
+    return wholeAtMs;
   }
 
   /** The estate that gives rights. */
   Estate estate() {
-    Outlook outlook = mirror.outlook();
-    return outlook.estateOver(mirror.view());
+    return knowledge.get().estate();
   }
 
-  /** Whether nothing may be decided for the device until the edit that moves it has come. */
+  /** Whether nothing may be decided for the line until the edit that moves its box has come. */
+  boolean awaits(Line line) {
+    Knowledge known = knowledge.get();
+    return known.outlook().moves(line, known.view().index()) && restsOnNotices();
+  }
+
+  /** The same for a whole device. */
   boolean awaits(String device) {
-    return mirror.outlook().moves(device, mirror.index()) && loop.monotonicMs() >= wholeLeaseEndMs;
+    Knowledge known = knowledge.get();
+    return known.outlook().moves(device, known.view().index()) && restsOnNotices();
   }
 
-  /** Why this sign-in cannot be used at this time, by the outlook or the view; or null. */
-  @Nullable Refusal againstUse(SignIn signIn, long nowMs) {
-    Outlook outlook = mirror.outlook();
-    Refusal refusal = mirror.view().againstUse(signIn, nowMs);
-    return refusal != null || outlook.isEmpty() ? refusal : outlook.marks().against(signIn);
-  }
-
+  /** The lock against a line whose user has a role there, or null. */
   @Nullable Refusal lockOn(Line line) {
-    Outlook outlook = mirror.outlook();
-    return outlook.isEmpty() || lacksARole(line.user(), line.device())
-        ? null
-        : lockIn(outlook.marks(), line.user(), line.device());
+    Refusal lock = knowledge.get().lockOn(line.user(), line.device());
+    return lock == null || lacksARole(line.user(), line.device()) ? null : lock;
   }
 
   /** Throws {@link Refused} if the outlook keeps the principal from any token for the device. */
   void checkMint(String principal, String device) {
-    Outlook outlook = mirror.outlook();
-    if (outlook.isEmpty()) {
+    Knowledge known = knowledge.get();
+    if (known.isWhole()) {
       return;
     }
     Refusal refusal =
-        lacksARole(principal, device)
-            ? Refusal.NO_ROLE
-            : lockIn(outlook.marks(), principal, device);
+        lacksARole(principal, device) ? Refusal.NO_ROLE : known.lockOn(principal, device);
     if (refusal != null || awaits(device)) {
       throw new Refused(refusal != null ? refusal : Refusal.NO_STORE);
     }
@@ -91,18 +98,19 @@ final class Foresight {
    */
   CompletableFuture<StoreCommand.Redeem> vet(
       StoreCommand.Redeem redeem, StoreClient shard, long deadlineMs) {
-    Outlook outlook = mirror.outlook();
+    Knowledge known = knowledge.get();
+    Outlook outlook = known.outlook();
     Line line = redeem.line();
     if (outlook.isEmpty() || redeem.locked().isPresent()) {
       return completedFuture(redeem);
     }
-    if (awaits(line.device())) {
+    if (awaits(line)) {
       return completedFuture(redeem.unsure());
     }
     if (lacksARole(line.user(), line.device())) {
       return completedFuture(redeem.forbidden(Refusal.NO_ROLE));
     }
-    if (!outlook.concerns(line, mirror.view())) {
+    if (!outlook.concerns(line, known.view())) {
       return completedFuture(redeem);
     }
     return loop.call(() -> shard.findToken(redeem.hash(), deadlineMs - loop.monotonicMs()))
@@ -113,14 +121,36 @@ final class Foresight {
                     : token.map(outlook.marks()::against).map(redeem::forbidden).orElse(redeem));
   }
 
-  private boolean lacksARole(String principal, String device) {
-    return estate().privilege(principal, device, Occasion.at(lease.timeMs())) == Policy.NO_ROLE;
+  /**
+   * What the shard says of the lines by all that is known here. A line whose box is about to move
+   * gets no summary, as if it had moved.
+   *
+   * @param committed whether denials are wanted too
+   */
+  CompletableFuture<LiveLines> read(
+      StoreClient shard, List<Line> lines, boolean committed, long timeoutMs) {
+    Knowledge known = knowledge.get();
+    if (!committed
+        && (known.isWhole()
+            || lines.stream().noneMatch(it -> known.outlook().concerns(it, known.view())))) {
+      return shard.liveLines(known.view().index(), lines, timeoutMs);
+    }
+    List<Boolean> moving = lines.stream().map(this::awaits).toList();
+    return shard
+        .confirmLines(known, lines, timeoutMs)
+        .thenApply(
+            live ->
+                new LiveLines(
+                    IntStream.range(0, lines.size())
+                        .mapToObj(i -> live.summaries().get(i).filter(_ -> !moving.get(i)))
+                        .toList()));
   }
 
-  static @Nullable Refusal lockIn(Marks marks, String principal, String device) {
-    if (marks.lockOn(Subject.principal(principal)) != 0) {
-      return Refusal.LOCKED;
-    }
-    return marks.lockOn(Subject.device(device)) != 0 ? Refusal.DEVICE_LOCKED : null;
+  private boolean restsOnNotices() {
+    return loop.monotonicMs() >= wholeLeaseEndMs;
+  }
+
+  private boolean lacksARole(String principal, String device) {
+    return estate().privilege(principal, device, Occasion.at(lease.timeMs())) == Policy.NO_ROLE;
   }
 }

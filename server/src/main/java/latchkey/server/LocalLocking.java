@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import latchkey.model.Authority;
+import latchkey.feed.Knowledge;
 import latchkey.model.JobKey;
 import latchkey.model.Layout;
 import latchkey.model.LocalLock;
@@ -82,8 +82,8 @@ public final class LocalLocking {
   }
 
   private boolean mayLock(SignIn by) {
-    return core.view().marks().against(by) == null
-        && Authority.of(core.view().estate(), by.principal()).meets(Need.REVOKE);
+    Knowledge known = core.knowledge();
+    return known.markOn(by) == null && known.authorityOf(by).meets(Need.REVOKE);
   }
 
   /** Who asks, by a sign-in or by a job's key, since no key signs in past the ceiling. */
@@ -130,7 +130,7 @@ public final class LocalLocking {
               if (refusal != null) {
                 throw new Refused(refusal);
               }
-              Authority.of(core.view().estate(), by.principal()).require(Need.READ_LOCAL_LOCKS);
+              core.knowledge().authorityOf(by).require(Need.READ_LOCAL_LOCKS);
               return everywhere();
             });
   }

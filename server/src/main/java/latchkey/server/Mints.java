@@ -174,7 +174,7 @@ public final class Mints {
 
     CompletableFuture<Issue> atItsHome() {
       core.localLocks().checkClear(signIn.principal(), deviceName);
-      Refusal refusal = core.foresight.againstUse(signIn, core.lease.timeMs());
+      Refusal refusal = core.againstUse(signIn);
       if (refusal == null) {
         core.foresight.checkMint(signIn.principal(), deviceName);
       }

@@ -9,14 +9,13 @@ import java.util.function.Supplier;
 import latchkey.directory.CodeSteps;
 import latchkey.directory.Majority;
 import latchkey.directory.Proposal;
+import latchkey.feed.Knowledge;
 import latchkey.feed.View;
 import latchkey.model.Account;
-import latchkey.model.Authority;
 import latchkey.model.Digest;
 import latchkey.model.Enrolment;
 import latchkey.model.JobKey;
 import latchkey.model.Keyring;
-import latchkey.model.Marks;
 import latchkey.model.Names;
 import latchkey.model.Need;
 import latchkey.model.Passwords;
@@ -123,8 +122,8 @@ public final class SignIns {
 
   SignIn trade(Optional<JobKey> parsed) {
     JobKey key = parsed.orElseThrow(() -> new Refused(Refusal.BAD_CREDENTIALS));
-    Marks ahead = core.mirror.outlook().marks();
-    View view = core.view();
+    Knowledge known = core.knowledge();
+    View view = known.view();
     if (view.index() == 0) {
       // A new cluster's leases can come before its first admin does.
       throw new Refused(Refusal.NO_LEASE);
@@ -134,8 +133,7 @@ public final class SignIns {
       throw new Refused(Refusal.BAD_CREDENTIALS);
     }
     long expiresAtMs = core.lease.timeMs() + core.settings.signInLifetime().toMillis();
-    // A revocation that came ahead is older than this sign-in.
-    long epoch = Math.max(view.index(), ahead.newestOnSignIns(account.principal().name()));
+    long epoch = known.epochFor(account.principal().name());
     var signIn =
         new SignIn(
             account.principal().name(),
@@ -144,8 +142,7 @@ public final class SignIns {
             epoch,
             expiresAtMs,
             view.saltAt(epoch));
-    Refusal refusal = view.marks().against(signIn);
-    refusal = refusal != null ? refusal : ahead.against(signIn);
+    Refusal refusal = known.markOn(signIn);
     if (refusal != null) {
       throw new Refused(refusal);
     }
@@ -254,8 +251,6 @@ public final class SignIns {
 
   /** Whoever may revoke may need to while nothing can be recorded. */
   private Stake stakeOf(SignIn signIn) {
-    return Authority.of(core.view().estate(), signIn.principal()).meets(Need.REVOKE)
-        ? Stake.RESCUE
-        : Stake.GRANT;
+    return core.knowledge().authorityOf(signIn).meets(Need.REVOKE) ? Stake.RESCUE : Stake.GRANT;
   }
 }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import latchkey.feed.Knowledge;
 import latchkey.model.ArgumentLists;
 import latchkey.model.Device;
 import latchkey.model.Estate;
@@ -56,7 +57,7 @@ public final class UpstreamGuard {
     Line line = asker.line();
     boolean wasEverRevoked = core.view().names().retaggedAt(line.user(), line.device()) != 0;
     if (!asker.device().platform().mayAskAboutCommands()
-        || (!wasEverRevoked && core.mirror.outlook().isEmpty())) {
+        || (!wasEverRevoked && core.knowledge().isWhole())) {
       return completedFuture(null);
     }
     return naming
@@ -70,8 +71,8 @@ public final class UpstreamGuard {
     naming.requireProven(asker);
     refuse(core.localLocks().against(line));
     names.meantBy(asker.user(), core.view()).forEach(user -> requireClear(user, line.device()));
-    refuse(core.foresight.awaits(line.device()) ? Refusal.NO_STORE : null);
-    Estate estate = core.view().estate();
+    refuse(core.foresight.awaits(line) ? Refusal.NO_STORE : null);
+    Estate estate = core.knowledge().estate();
     Device record = estate.deviceAt(asker.address());
     Upstream upstream = record == null ? null : estate.upstreams().get(record.upstream());
     if (upstream == null) {
@@ -81,12 +82,10 @@ public final class UpstreamGuard {
   }
 
   private void requireClear(String user, String device) {
-    refuse(core.localLocks().against(user, device));
-    refuse(Foresight.lockIn(core.mirror.outlook().marks(), user, device));
-    refuse(Foresight.lockIn(core.view().marks(), user, device));
+    Knowledge known = core.knowledge();
+    refuse(known.lockOn(user, device));
     // A shard forgets, so only the directory can say that no token's shell has this name.
-    if (core.mirror.outlook().marks().newestOnLogins(user, device) != 0
-        || core.view().names().isPlainRetired(user, device)) {
+    if (known.isPlainRetired(user, device)) {
       throw new Refused(Refusal.BARRED);
     }
   }

@@ -24,7 +24,6 @@ import latchkey.audit.Place;
 import latchkey.audit.Search;
 import latchkey.audit.Stored;
 import latchkey.model.Abbreviations;
-import latchkey.model.Authority;
 import latchkey.model.Names;
 import latchkey.model.Need;
 import latchkey.model.Refusal;
@@ -179,7 +178,7 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
   /** The records are JSON already, and go out as they are stored, but for secrets. */
   private Page shown(SignIn by, Found found, AuditFilter filter, int limit) {
     var remasking = new Remasking(Platforms.in(broker::view));
-    boolean seesLocks = Authority.of(broker.view().estate(), by.principal()).seesCodeLocks();
+    boolean seesLocks = broker.knowledge().authorityOf(by).seesCodeLocks();
     Stream<String> lines =
         found
             .lines()

@@ -105,7 +105,7 @@ record CredentialEndpoints(Broker broker, SsoEndpoints sso) {
             .orElse(failure);
   }
 
-  /** A key, a device or a grant may be newer than the cut, and so may an unlock. */
+  /** A key, a device or a grant may be newer than the view, and so may an unlock. */
   private <T> CompletableFuture<T> tellingOfACut(CompletableFuture<T> answer, Refusal ifUnknown) {
     return answer.exceptionallyCompose(
         failure -> {
@@ -113,10 +113,14 @@ record CredentialEndpoints(Broker broker, SsoEndpoints sso) {
           return CompletableFuture.failedFuture(
               refused != null
                       && (refused.refusal() == ifUnknown || isASavedLock(refused.refusal()))
-                      && broker.status().standing() == Standing.CUT
+                      && mayLackRecords()
                   ? Rejection.inACut(refused)
                   : failure);
         });
+  }
+
+  private boolean mayLackRecords() {
+    return broker.status().standing() == Standing.CUT || !broker.knowledge().isWhole();
   }
 
   /** No client is led around a local lock, which other regions know nothing of. */

@@ -12,6 +12,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import latchkey.feed.Knowledge;
 import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Estate;
@@ -77,6 +78,7 @@ public final class Disconnector implements AutoCloseable {
   private @Nullable Table<String, Device> inventory;
   private boolean anyDeviceTakesThem;
   private long passedIndex;
+  private long passedNotices;
   private LocalLocks passedLocks = LocalLocks.NONE;
 
   private Disconnector(Broker broker, String processId, String region, InetAddress from) {
@@ -112,9 +114,11 @@ public final class Disconnector implements AutoCloseable {
 
   /** Returns how long to wait before the next look. */
   private Duration catchUp() throws InterruptedException {
-    View view = broker.view();
-    LocalLocks locks = broker.localLocking().here();
-    boolean marked = view.index() != passedIndex || locks != passedLocks;
+    Knowledge known = broker.knowledge();
+    View view = known.view();
+    LocalLocks locks = known.localLocks();
+    boolean marked =
+        view.index() != passedIndex || known.index() != passedNotices || locks != passedLocks;
     List<Layout.Shard> due =
         broker.layout().shards().stream()
             .filter(shard -> shard.region() == broker.layout().indexOf(region))
@@ -140,6 +144,7 @@ public final class Disconnector implements AutoCloseable {
       pass(shard, marked);
     }
     passedIndex = view.index();
+    passedNotices = known.index();
     passedLocks = locks;
     return PERIOD;
   }
@@ -179,6 +184,7 @@ public final class Disconnector implements AutoCloseable {
     do {
       LoginPage page;
       try {
+        broker.onceKnownBy(shard).get();
         page = broker.roster().list(shard, LoginQuery.toDisconnect("", ""), 0, after, PAGE).get();
       } catch (ExecutionException shardIsSilent) {
         return;

@@ -1,9 +1,17 @@
 package latchkey.simulation.world;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import latchkey.directory.NoticedDenials;
 import latchkey.feed.Backup;
+import latchkey.feed.Knowledge;
 import latchkey.feed.Mirror;
+import latchkey.model.LocalLocks;
 import latchkey.restore.Rebuilt;
 import latchkey.restore.Survivors;
 
@@ -17,8 +25,7 @@ public record Recovery(Server server) {
                 broker
                     .backups()
                     .begin(Population.adminSignIn(), "simulation", "desk")
-                    .thenApply(
-                        begun -> new Backup.Contents(begun.backup().heading(), server.view())),
+                    .thenApply(begun -> reopened(begun.backup())),
             _ -> Outcome.DONE)
         .awaitYes();
   }
@@ -33,6 +40,7 @@ public record Recovery(Server server) {
   public List<Survivors.Testimony> restore(Backup.Contents backup, List<Member> members) {
     var mirror = new Mirror();
     mirror.jumpTo(backup.view());
+    backup.ahead().ifPresent(mirror::accept);
     var survivors = new Survivors(server.around());
     var heard = server.ask(_ -> survivors.catchUp(mirror), _ -> Outcome.DONE).awaitYes();
     startOn(mirror, backup, members);
@@ -43,16 +51,31 @@ public record Recovery(Server server) {
   public void restoreAlone(Backup.Contents backup, List<Member> members) {
     var mirror = new Mirror();
     mirror.jumpTo(backup.view());
+    backup.ahead().ifPresent(mirror::accept);
     startOn(mirror, backup, members);
   }
 
   private void startOn(Mirror mirror, Backup.Contents backup, List<Member> members) {
+    Knowledge known = mirror.knowledge(LocalLocks.NONE);
+    long basis = mirror.index();
+    new NoticedDenials(known).addTo(mirror, basis);
     var rebuilt =
-        Rebuilt.from(
-            mirror, mirror.index(), mirror.index(), backup.heading().timeMs(), server.around());
+        Rebuilt.from(mirror, basis, known.index(), backup.heading().timeMs(), server.around());
     for (Member member : members) {
       member.takeRestored(rebuilt.log());
       member.start();
+    }
+  }
+
+  private static Backup.Contents reopened(Backup backup) {
+    try {
+      var file = new ByteArrayOutputStream();
+      Backup.write(
+          IntStream.range(0, backup.pieceCount()).mapToObj(backup::piece).iterator(), file);
+      return Backup.open(
+          new ByteArrayInputStream(file.toByteArray()), "simulation", Population.KEYRING);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

@@ -1,0 +1,77 @@
+package latchkey.directory;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import latchkey.directory.Restore.Known;
+import latchkey.feed.Eras;
+import latchkey.feed.Knowledge;
+import latchkey.feed.Mirror;
+import latchkey.feed.Notice;
+import latchkey.model.Estate;
+import latchkey.model.Prefix;
+
+/**
+ * What a region enforces by notices alone, for a directory that has lost their deltas. Notices do
+ * not tell all that a view would, so the directory never counts their index as heard.
+ */
+public record NoticedDenials(Knowledge late) {
+  /**
+   * Has the mirror deny it all, and says what that took.
+   *
+   * @param since the mirror has every change up to this index
+   */
+  public List<String> addTo(Mirror mirror, long since) {
+    return late.isWhole()
+        ? List.of()
+        : unknownTo(Restore.of(Eras.of(since), since, 0, mirror.view())).applyTo(mirror, since);
+  }
+
+  LateDenials unknownTo(Restore restore) {
+    long since = restore.keptOf(late.index());
+    List<Notice> notices = late.outlook().after(Math.max(since, late.view().index())).notices();
+    Estate before = late.view().estate();
+    List<String> moved = notices.stream().flatMap(it -> it.moved().stream()).distinct().toList();
+    Stream<Prefix> boxes =
+        Stream.concat(
+            moved.stream()
+                .map(before.devices()::get)
+                .filter(Objects::nonNull)
+                .flatMap(device -> device.addresses().stream()),
+            notices.stream().flatMap(it -> it.taken().stream()));
+    List<Known> accounts = changed(restore.accounts(), Known::account);
+    return new LateDenials(
+        late.index(),
+        Restore.lastingMarks(late.outlook().marks(), since).toList(),
+        accounts,
+        accounts.stream().filter(it -> it.hash().isEmpty()).map(Known::name).toList(),
+        moved,
+        changed(restore.grants(), Known::grant),
+        edited(restore),
+        boxes.distinct().toList(),
+        true,
+        List.of(),
+        Optional.empty());
+  }
+
+  /** The restored records that the notices change, and not to what was restored. */
+  private List<Known> changed(List<Known> restored, BiFunction<String, Estate, Known> in) {
+    return restored.stream()
+        .flatMap(
+            known ->
+                Stream.of(in.apply(known.name(), late.estate()))
+                    .filter(it -> !it.equals(known))
+                    .filter(it -> !it.equals(in.apply(known.name(), late.view().estate()))))
+        .toList();
+  }
+
+  private List<DevicePrints.Print> edited(Restore restore) {
+    var before = new DevicePrints(late.view().estate());
+    return restore.devices().stream()
+        .flatMap(new DevicePrints(late.estate())::notAmong)
+        .filter(print -> !before.of(print.name()).equals(Optional.of(print)))
+        .toList();
+  }
+}

@@ -1,0 +1,89 @@
+package latchkey.feed;
+
+import latchkey.model.Authority;
+import latchkey.model.Estate;
+import latchkey.model.LocalLocks;
+import latchkey.model.Marks;
+import latchkey.model.Refusal;
+import latchkey.model.SignIn;
+import latchkey.model.Subject;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that one process knows against a request. A lease may rest on all three parts, so whoever
+ * grants anything asks here, and not the view. Take it after reading the lease. Immutable.
+ */
+public record Knowledge(LocalLocks localLocks, Outlook outlook, View view) {
+  /** Whether the view has all that the process knows to be saved. */
+  public boolean isWhole() {
+    return outlook.reach() <= view.index();
+  }
+
+  /** Up to this index, every mark is known. */
+  public long index() {
+    return Math.max(outlook.reach(), view.index());
+  }
+
+  /** The notices of the deltas that the view lacks. */
+  public Page.Ahead ahead() {
+    return outlook.after(view.index());
+  }
+
+  /** The estate that gives rights. */
+  public Estate estate() {
+    return outlook.estateOver(view);
+  }
+
+  /** The view with every known mark. It serves to judge logins, and for nothing else. */
+  public View forLogins() {
+    return outlook.marksOver(view);
+  }
+
+  public Authority authorityOf(SignIn signIn) {
+    return Authority.of(estate(), signIn.principal());
+  }
+
+  /** Why this sign-in cannot be used in this region at this time, or null. */
+  public @Nullable Refusal againstUse(SignIn signIn, long nowMs) {
+    return localLocks.holds(signIn.principal())
+        ? Refusal.LOCKED
+        : orAhead(view.againstUse(signIn, nowMs), signIn);
+  }
+
+  /** The saved mark that has killed this sign-in, or null. */
+  public @Nullable Refusal markOn(SignIn signIn) {
+    return orAhead(view.marks().against(signIn), signIn);
+  }
+
+  /** The epoch of a sign-in that begins now. A revocation that came ahead is older. */
+  public long epochFor(String principal) {
+    return Math.max(view.index(), outlook.marks().newestOnSignIns(principal));
+  }
+
+  /** The lock, saved or local, that keeps the principal from the device; or null. */
+  public @Nullable Refusal lockOn(String principal, String device) {
+    Refusal lock = localLocks.against(principal, device);
+    lock = lock != null ? lock : lockIn(outlook.marks(), principal, device);
+    return lock != null ? lock : lockIn(view.marks(), principal, device);
+  }
+
+  /** Whether a revoked shell may have the principal's plain name on the device. */
+  public boolean isPlainRetired(String principal, String device) {
+    return view.names().isPlainRetired(principal, device)
+        || (!outlook.isEmpty()
+            && (outlook.revokesAnythingOf(principal)
+                || view.estate().lineages().namesBehind(device).stream()
+                    .anyMatch(it -> outlook.marks().newestOnTokens(principal, it) != 0)));
+  }
+
+  private @Nullable Refusal orAhead(@Nullable Refusal byTheView, SignIn signIn) {
+    return byTheView != null || outlook.isEmpty() ? byTheView : outlook.marks().against(signIn);
+  }
+
+  private static @Nullable Refusal lockIn(Marks marks, String principal, String device) {
+    if (marks.lockOn(Subject.principal(principal)) != 0) {
+      return Refusal.LOCKED;
+    }
+    return marks.lockOn(Subject.device(device)) != 0 ? Refusal.DEVICE_LOCKED : null;
+  }
+}
