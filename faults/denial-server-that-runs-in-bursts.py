@@ -14,7 +14,7 @@ from pathlib import Path
 from shells import Shell, check, run
 from traffic import pid
 
-BURSTS = Path(__file__).parent / "checker" / "bursts.py"
+BURSTS = Path(__file__).parent / "bursts.py"
 SEARCH_STEPS = 10
 
 

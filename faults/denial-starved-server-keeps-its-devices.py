@@ -12,7 +12,7 @@ from pathlib import Path
 from shells import STOP, Shell, change, check, run, spec
 from traffic import pid
 
-BURSTS = Path(__file__).parent / "checker" / "bursts.py"
+BURSTS = Path(__file__).parent / "bursts.py"
 
 
 def fate_of(shell):

@@ -12,7 +12,7 @@ from pathlib import Path
 from shells import Shell, check, mark, need, run
 from traffic import pid
 
-BURSTS = Path(__file__).parent / "checker" / "bursts.py"
+BURSTS = Path(__file__).parent / "bursts.py"
 COMMANDS = 60
 
 
