@@ -205,6 +205,9 @@ public enum Feature {
   /** A change says what it relies on, and the directory counts a principal's requests. */
   CHECKED_REQUESTS(6),
 
+  /** An address that a record has left keeps its keys, so that its box can still be denied. */
+  KEYS_OF_FORMER_ADDRESSES(6),
+
   /** A drain takes receipts where their devices go, and a shard that lost state asks there. */
   RECEIPTS_THAT_FOLLOW(6),
 

@@ -295,7 +295,7 @@ public record View(
       next =
           next.with(
               Lineages.after(estate, next, editor.editedDevices(), index + 1, level)
-                  .resealed(editor.resealsOfRemoved()));
+                  .resealed(editor.reseals()));
     }
     if (!Feature.FINAL_REMOVALS.isOnAt(level)) {
       return step(next, revocations(editor.ended().stream()), stillStaged);

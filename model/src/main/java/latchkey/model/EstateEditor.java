@@ -47,7 +47,7 @@ public final class EstateEditor {
 
   private final List<Subject> ended = new ArrayList<>();
   private final List<Subject> keysOfRemoved = new ArrayList<>();
-  private final List<Edit.ResealDevice> resealsOfRemoved = new ArrayList<>();
+  private final List<Edit.ResealDevice> reseals = new ArrayList<>();
   private final Set<SsoIdentity> newIdentities = new HashSet<>();
   private final Set<String> gone = new HashSet<>();
   private final List<Principal> left = new ArrayList<>();
@@ -107,9 +107,9 @@ public final class EstateEditor {
     return ended;
   }
 
-  /** Those of devices that the estate lacks, whose records its lineages may keep. */
-  public List<Edit.ResealDevice> resealsOfRemoved() {
-    return resealsOfRemoved;
+  /** The estate's lineages may keep these secrets too. */
+  public List<Edit.ResealDevice> reseals() {
+    return reseals;
   }
 
   /** The keys of the jobs that were removed. They end too, from level 2. */
@@ -336,9 +336,8 @@ public final class EstateEditor {
     Device old = devices.get(reseal.name());
     if (old != null && old.sealedSecrets().equals(reseal.from())) {
       put(old.withSecrets(reseal.to()));
-    } else if (old == null) {
-      resealsOfRemoved.add(reseal);
     }
+    reseals.add(reseal);
   }
 
   private void rekey(String name, List<JobKey.Stored> keys) {

@@ -9,11 +9,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import latchkey.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,8 +134,29 @@ public record Lineages(
         : lineage == null ? null : lineage.removed().orElse(null);
   }
 
-  /** With the secrets of removed records sealed anew. */
+  /** The secrets of each record that has left this address, or a network around it. */
+  public List<Bytes> formerSecretsAt(Prefix address) {
+    return IntStream.rangeClosed(0, address.length())
+        .mapToObj(length -> vacated.get(address.shortenedTo(length)))
+        .filter(Objects::nonNull)
+        .flatMap(left -> left.sealedSecrets().stream())
+        .toList();
+  }
+
+  /** With the secrets of removed records and former addresses sealed anew. */
   public Lineages resealed(List<Edit.ResealDevice> reseals) {
+    if (reseals.isEmpty()) {
+      return this;
+    }
+    var anew = new HashMap<List<Bytes>, List<Bytes>>();
+    reseals.forEach(reseal -> anew.put(reseal.from(), reseal.to()));
+    var left = vacated.edit();
+    for (Lineage.Origin origin : vacated.values().toList()) {
+      List<Bytes> sealed = anew.get(origin.sealedSecrets());
+      if (sealed != null) {
+        left.put(origin.boxes(), origin.withSecrets(sealed));
+      }
+    }
     var edited = byName.edit();
     for (Edit.ResealDevice reseal : reseals) {
       Lineage old = of(reseal.name());
@@ -143,7 +167,7 @@ public record Lineages(
             .ifPresent(it -> edited.put(reseal.name(), it));
       }
     }
-    return reseals.isEmpty() ? this : new Lineages(edited.done(), vacated, former);
+    return new Lineages(edited.done(), left.done(), former);
   }
 
   /** Where the record was before it came to its address, or null if it has had no other. */

@@ -14,6 +14,20 @@ import latchkey.wire.Bytes;
  * @param unchanged how many need none
  */
 public record Resealing(List<Edit> edits, int unchanged) {
+  private record Secrets(String device, List<Bytes> sealed) {
+    static Secrets of(Device device) {
+      return new Secrets(device.name(), device.sealedSecrets());
+    }
+
+    boolean openWith(Keyring keyring) {
+      return sealed.stream().allMatch(it -> keyring.open(Purpose.DEVICE_SECRET, it).isPresent());
+    }
+
+    List<Bytes> resealed(Keyring keyring) {
+      return sealed.stream().map(it -> again(keyring, Purpose.DEVICE_SECRET, it, device)).toList();
+    }
+  }
+
   /** Throws {@link Refused} if no key opens some secret. */
   public static Resealing of(Estate estate, Keyring keyring) {
     var all = new ArrayList<Edit>();
@@ -29,16 +43,15 @@ public record Resealing(List<Edit> edits, int unchanged) {
           .ifPresent(all::add);
     }
     var shared = new HashMap<List<Bytes>, List<Bytes>>();
-    for (Device device : Stream.concat(estate.devices().values(), kept(estate, keyring)).toList()) {
-      List<Bytes> resealed =
-          shared.computeIfAbsent(
-              device.sealedSecrets(),
-              old ->
-                  old.stream()
-                      .map(each -> again(keyring, Purpose.DEVICE_SECRET, each, device.name()))
-                      .toList());
-      all.add(new Edit.ResealDevice(device.name(), device.sealedSecrets(), resealed));
-    }
+    Stream.concat(estate.devices().values().map(Secrets::of), kept(estate.lineages(), keyring))
+        .distinct()
+        .forEach(
+            it ->
+                all.add(
+                    new Edit.ResealDevice(
+                        it.device(),
+                        it.sealed(),
+                        shared.computeIfAbsent(it.sealed(), _ -> it.resealed(keyring)))));
     for (Upstream old : estate.upstreams().values()) {
       all.add(
           new Edit.PutUpstream(
@@ -50,17 +63,15 @@ public record Resealing(List<Edit> edits, int unchanged) {
     return new Resealing(needed, all.size() - needed.size());
   }
 
-  /** Removed ones that still get Disconnect-Requests. Nobody could mend one that does not open. */
-  private static Stream<Device> kept(Estate estate, Keyring keyring) {
-    return estate
-        .lineages()
-        .byName()
-        .values()
-        .flatMap(lineage -> lineage.removed().stream())
-        .filter(
-            device ->
-                device.sealedSecrets().stream()
-                    .allMatch(it -> keyring.open(Purpose.DEVICE_SECRET, it).isPresent()));
+  /** Those of removed records and former addresses. Nobody could mend one that does not open. */
+  private static Stream<Secrets> kept(Lineages lineages, Keyring keyring) {
+    return Stream.concat(
+            lineages.byName().values().flatMap(it -> it.removed().stream()).map(Secrets::of),
+            lineages
+                .vacated()
+                .values()
+                .map(it -> new Secrets(it.from().place().name(), it.sealedSecrets())))
+        .filter(it -> !it.sealed().isEmpty() && it.openWith(keyring));
   }
 
   private static Bytes again(Keyring keyring, Purpose purpose, Bytes sealed, String owner) {

@@ -35,6 +35,7 @@ final class Succession {
   private final long index;
   private final boolean byBox;
   private final boolean keepsRemoved;
+  private final boolean keepsKeys;
   private final boolean knowsItsBox;
   private final Table<String, Lineage>.Editor byName;
   private final Table<String, Lineage>.Editor replaced;
@@ -53,6 +54,7 @@ final class Succession {
   Succession(Estate before, Estate after, long index, int level) {
     byBox = Feature.HAND_OVER_BY_BOX.isOnAt(level);
     keepsRemoved = Feature.WHOLE_LISTINGS.isOnAt(level);
+    keepsKeys = Feature.KEYS_OF_FORMER_ADDRESSES.isOnAt(level);
     knowsItsBox = Feature.SHELLS_IN_DOUBT.isOnAt(level);
     replaced = before.lineages().former().edit();
     this.before = before;
@@ -129,7 +131,11 @@ final class Succession {
       if (!addressesIn(after, name).contains(address)) {
         Lineage old = lineageBefore(requireNonNull(placeIn(before, name)));
         Origin origin = leaving(old.at(address), address);
-        vacated.put(address, origin);
+        vacated.put(
+            address,
+            keepsKeys
+                ? origin.withSecrets(requireNonNull(before.devices().get(name)).sealedSecrets())
+                : origin);
         justVacated.add(origin);
         take(after.deviceAt(address), origin);
       }
@@ -176,7 +182,7 @@ final class Succession {
     if (heir != null
         && !hasKeptItsBox(heir, origin)
         && (!isInheritedByName(heir.name(), origin.from()) || becomesABox(heir, origin))) {
-      taken.computeIfAbsent(heir.name(), _ -> new ArrayList<>()).add(origin);
+      taken.computeIfAbsent(heir.name(), _ -> new ArrayList<>()).add(origin.withSecrets(List.of()));
     }
   }
 

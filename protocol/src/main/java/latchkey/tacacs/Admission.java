@@ -63,7 +63,9 @@ final class Admission {
 
     /** Counts a new connection, unless it must be closed. {@link #release} follows a true. */
     boolean admit(InetAddress sender) {
-      if (clients.at(sender) == null && !clients.isBalancer(sender)) {
+      if (clients.at(sender) == null
+          && !clients.isBalancer(sender)
+          && clients.formerKeysAt(sender).isEmpty()) {
         clients.complain(sender, "no device has this address");
         return false;
       }

@@ -1,6 +1,7 @@
 package latchkey.tacacs;
 
 import java.net.InetAddress;
+import java.util.List;
 import latchkey.runtime.Pauses;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,11 @@ import org.jspecify.annotations.Nullable;
 public interface Clients {
   /** The device at this address as it is now. Asked again once that one is not current. */
   @Nullable Client at(InetAddress address);
+
+  /** The keys of records that have left this address. They open a request only to deny it. */
+  default List<byte[]> formerKeysAt(InetAddress address) {
+    return List.of();
+  }
 
   /** Whether this sender may name the device in a PROXY header. */
   boolean isBalancer(InetAddress sender);

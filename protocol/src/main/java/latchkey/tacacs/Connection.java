@@ -2,6 +2,7 @@ package latchkey.tacacs;
 
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,8 @@ public final class Connection {
 
   /** A reply to this one would wrap to 0, which RFC 8907 §4.1 forbids. */
   private static final int LAST_SEQUENCE = 255;
+
+  private static final String NO_DEVICE = "no device has this address";
 
   private enum Phase {
     /** A PROXY header may come. */
@@ -45,7 +48,7 @@ public final class Connection {
     this.address = sender;
     this.clients = clients;
     this.transport = transport;
-    this.exchanges = new Exchanges(transport, this::closeIfFinished);
+    this.exchanges = new Exchanges(transport, this::formerKeys, this::closeIfFinished);
     this.deadlineMs = transport.monotonicMs() + PACKET_MS;
   }
 
@@ -138,7 +141,13 @@ public final class Connection {
     if (header.has(Header.UNENCRYPTED)) {
       throw new MalformedPacketException("a packet has the unencrypted flag");
     }
-    Client client = client();
+    if (lastClient == null || !lastClient.isCurrent()) {
+      lastClient = clients.at(address);
+    }
+    Client client = lastClient;
+    if (client == null && formerKeys().isEmpty()) {
+      throw new MalformedPacketException(NO_DEVICE);
+    }
     if (!header.fromClient() || header.sequence() == LAST_SEQUENCE) {
       throw new MalformedPacketException("a packet is out of sequence");
     }
@@ -150,7 +159,12 @@ public final class Connection {
     if (first) {
       phase = header.has(Header.SINGLE_CONNECT) ? Phase.SHARED : Phase.FINISHING;
     }
-    if (header.sequence() != 1) {
+    if (client == null) {
+      if (!exchanges.refuseUnderAFormerKey(packet)) {
+        throw new MalformedPacketException(NO_DEVICE);
+      }
+      clients.complain(address, NO_DEVICE);
+    } else if (header.sequence() != 1) {
       exchanges.resume(packet, client);
     } else if (first || phase == Phase.SHARED) {
       exchanges.open(packet, client, phase != Phase.SHARED, newest);
@@ -159,14 +173,8 @@ public final class Connection {
     }
   }
 
-  private Client client() throws MalformedPacketException {
-    if (lastClient == null || !lastClient.isCurrent()) {
-      lastClient = clients.at(address);
-    }
-    if (lastClient == null) {
-      throw new MalformedPacketException("no device has this address");
-    }
-    return lastClient;
+  private List<byte[]> formerKeys() {
+    return clients.formerKeysAt(address);
   }
 
   private void closeIfFinished() {

@@ -49,6 +49,7 @@ final class Exchanges {
   private record Opened(Body body, byte[] key) {}
 
   private final Transport transport;
+  private final Supplier<List<byte[]>> formerKeys;
   private final Runnable afterReply;
 
   /** Made at the first prompt, which most connections never have. A tree shrinks as they end. */
@@ -58,7 +59,8 @@ final class Exchanges {
   private boolean openingTheNewest;
 
   /** {@code afterReply} runs after each reply that was not ready at once. */
-  Exchanges(Transport transport, Runnable afterReply) {
+  Exchanges(Transport transport, Supplier<List<byte[]>> formerKeys, Runnable afterReply) {
+    this.formerKeys = formerKeys;
     this.transport = transport;
     this.afterReply = afterReply;
   }
@@ -100,7 +102,11 @@ final class Exchanges {
     if (header.type() != Header.ACCOUNTING && hasGivenUp()) {
       return;
     }
-    Opened request = openWithAny(packet, device.keys());
+    Opened opened = tryToOpen(packet, device.keys());
+    if (opened == null && refuseUnderAFormerKey(packet)) {
+      return;
+    }
+    Opened request = opened != null ? opened : openWithAny(packet, device.keys());
     Client client = device.under(request.key());
     if (alone
         && request.body() instanceof AccountingRequest record
@@ -163,8 +169,17 @@ final class Exchanges {
     return false;
   }
 
-  /** If no key opens the packet, this tells the device and throws (RFC 8907 §4.5). */
-  private Opened openWithAny(Packet packet, List<byte[]> keys) throws MalformedPacketException {
+  /** A box that has lost its record may still have shells, and would run them on silence. */
+  boolean refuseUnderAFormerKey(Packet packet) {
+    Opened request = tryToOpen(packet, formerKeys.get());
+    if (request != null) {
+      Header header = packet.header();
+      reply(header, request.key(), undecided(header, "This device's record has left its address."));
+    }
+    return request != null;
+  }
+
+  private static @Nullable Opened tryToOpen(Packet packet, List<byte[]> keys) {
     for (int i = 0; i < keys.size(); i++) {
       byte[] key = keys.get(i);
       try {
@@ -172,6 +187,15 @@ final class Exchanges {
       } catch (MalformedPacketException _) {
         // The next key may fit.
       }
+    }
+    return null;
+  }
+
+  /** If no key opens the packet, this tells the device and throws (RFC 8907 §4.5). */
+  private Opened openWithAny(Packet packet, List<byte[]> keys) throws MalformedPacketException {
+    Opened request = tryToOpen(packet, keys);
+    if (request != null) {
+      return request;
     }
     reply(packet.header(), keys.getFirst(), undecided(packet.header(), "Wrong key."));
     throw new MalformedPacketException("wrong key: the lengths in a packet do not add up");

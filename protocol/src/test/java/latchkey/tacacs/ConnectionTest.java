@@ -312,6 +312,23 @@ class ConnectionTest {
     assertThat(device.complaints).containsExactly("no device has this address");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBoxWhoseRecordHasLeftIsDeniedUnderItsOwnKey(boolean hasAnotherRecord) throws Exception {
+    device.removed = !hasAnotherRecord;
+    device.keys = List.of(OTHER_KEY);
+    device.formerKeys = List.of(KEY);
+
+    for (int id = 1; id <= 2; id++) {
+      var reply = (AuthorizationReply) wire.feed(opening(SHOW, id, true)).reply(KEY);
+      assertThat(reply.status()).isEqualTo(AuthorizationReply.Status.FAIL);
+    }
+    wire.feed(opening(AuthenticationStart.pap(ALICE, "right"), 3, true));
+    assertThat(((AuthenticationReply) wire.reply(KEY)).status())
+        .isEqualTo(AuthenticationReply.Status.ERROR);
+    assertThat(device.logins).isEmpty();
+  }
+
   @Test
   void aRetiredKeyStopsWorkingOnAnOpenConnectionWhichClosesOnceItsRepliesAreOut() throws Exception {
     wire.feed(opening(STOP, 1, true));

@@ -31,6 +31,7 @@ final class FakeDevice implements Clients, Client {
   final CompletableFuture<AccountingReply> disk = new CompletableFuture<>();
   List<byte[]> keys = List.of(KEY);
   boolean seemsGood;
+  List<byte[]> formerKeys = List.of();
   boolean passwordInStart;
   boolean removed;
   boolean movesOn;
@@ -50,6 +51,11 @@ final class FakeDevice implements Clients, Client {
   @Override
   public boolean isBalancer(InetAddress sender) {
     return sender.equals(BALANCER);
+  }
+
+  @Override
+  public List<byte[]> formerKeysAt(InetAddress address) {
+    return formerKeys;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package latchkey.server.device;
 
+import latchkey.model.Keyring;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
@@ -131,6 +132,12 @@ abstract sealed class Inventory<D extends KnownDevice> {
       return null;
     }
     return maker.make(port, device, estate.platforms().of(device), host, keys, weakly);
+  }
+
+  public List<byte[]> formerKeysAt(InetAddress address) {
+    return broker.view().estate().lineages().formerSecretsAt(Prefix.of(address)).stream()
+        .flatMap(sealed -> broker.keyring().open(Keyring.Purpose.DEVICE_SECRET, sealed).stream())
+        .toList();
   }
 
   public boolean isBalancer(InetAddress sender) {
