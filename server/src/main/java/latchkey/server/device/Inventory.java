@@ -1,6 +1,5 @@
 package latchkey.server.device;
 
-import latchkey.model.Keyring;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
@@ -12,6 +11,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import latchkey.model.Device;
 import latchkey.model.Estate;
+import latchkey.model.Keyring;
 import latchkey.model.PlatformProfile;
 import latchkey.model.Prefix;
 import latchkey.runtime.Pauses;
@@ -136,7 +136,7 @@ abstract sealed class Inventory<D extends KnownDevice> {
 
   public List<byte[]> formerKeysAt(InetAddress address) {
     return broker.view().estate().lineages().formerSecretsAt(Prefix.of(address)).stream()
-        .flatMap(sealed -> broker.keyring().open(Keyring.Purpose.DEVICE_SECRET, sealed).stream())
+        .flatMap(it -> broker.keyring().open(Keyring.Purpose.DEVICE_SECRET, it).stream())
         .toList();
   }
 
