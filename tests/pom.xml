@@ -126,6 +126,10 @@
           <reportsDirectory>${root}/target/failsafe-reports</reportsDirectory>
           <summaryFile>${root}/target/failsafe-reports/summary-${lane}.xml</summaryFile>
           <tempDir>failsafe-${lane}</tempDir>
+          <!-- A test that fails keeps its logs and histories. -->
+          <systemPropertyVariables>
+            <junit.jupiter.tempdir.cleanup.mode.default>ON_SUCCESS</junit.jupiter.tempdir.cleanup.mode.default>
+          </systemPropertyVariables>
         </configuration>
         <executions>
           <execution>
