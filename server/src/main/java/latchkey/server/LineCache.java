@@ -57,6 +57,10 @@ final class LineCache {
         Rights rights) {}
 
     private volatile long markIndex;
+
+    /** The marks up to this index were allowed for too, by their notices. */
+    private volatile long known;
+
     private volatile long endMs;
 
     /** The same in group time, which may be set forward meanwhile. */
@@ -136,7 +140,7 @@ final class LineCache {
   @Nullable Entry get(Line line, long nowMs) {
     Entry entry = entries.get(line);
     if (entry == null
-        || core.mirror.outlook().concerns(line, core.view())
+        || core.mirror.outlook().concerns(line, core.view(), entry.known)
         || !holds(line, entry, nowMs)) {
       return null;
     }
@@ -157,6 +161,7 @@ final class LineCache {
     boolean kept = mayKeep(line);
     Entry entry = entries.computeIfAbsent(line, _ -> new Entry());
     entry.markIndex = summary.markIndex();
+    entry.known = summary.known();
     entry.endMs =
         askedAtMs + (kept ? summary.liveForMs() : Math.min(BRIEF_MS, summary.liveForMs()));
     entry.expiresAtMs = kept ? core.lease.timeMs() + entry.endMs - nowMs : Long.MAX_VALUE;

@@ -9,10 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import latchkey.feed.Outlook;
-import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Layout;
 import latchkey.model.Line;
@@ -164,30 +161,9 @@ final class LineReads {
             });
   }
 
-  /**
-   * The shard is given the marks that have come ahead. A line of a device that is about to move
-   * gets no summary, as if it had moved.
-   */
   private CompletableFuture<LiveLines> ask(List<Read> batch, boolean committed) {
     List<Line> lines = batch.stream().map(Read::line).toList();
-    Outlook outlook = core.mirror.outlook();
-    View view = core.view();
-    long index = view.index();
-    long leftMs = leftMs(batch.getFirst());
-    if (outlook.isEmpty() || lines.stream().noneMatch(it -> outlook.concerns(it, view))) {
-      return committed
-          ? shard.confirmLines(index, lines, List.of(), leftMs)
-          : shard.liveLines(index, lines, leftMs);
-    }
-    List<Boolean> moving = lines.stream().map(it -> core.foresight.awaits(it.device())).toList();
-    return shard
-        .confirmLines(index, lines, outlook.marksAbout(lines, view), leftMs)
-        .thenApply(
-            live ->
-                new LiveLines(
-                    IntStream.range(0, lines.size())
-                        .mapToObj(i -> live.summaries().get(i).filter(_ -> !moving.get(i)))
-                        .toList()));
+    return core.foresight.read(shard, lines, committed, leftMs(batch.getFirst()));
   }
 
   private void denyIfLocked(Read read) {

@@ -21,18 +21,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import latchkey.directory.NoticedDenials;
+import latchkey.feed.Backup;
+import latchkey.feed.Mirror;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Grant;
+import latchkey.model.LocalLocks;
 import latchkey.model.Platform;
+import latchkey.model.PlatformProfile;
+import latchkey.model.Platforms;
 import latchkey.model.Prefix;
 import latchkey.model.Role;
+import latchkey.model.SignIn;
 import latchkey.model.Subject;
+import latchkey.server.Broker;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Recovery;
+import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.store.LoginPage;
+import latchkey.store.LoginQuery;
 import org.junit.jupiter.api.Test;
 
 /** P6 and P10 while a healed region fetches bulk edits over a thin link. */
@@ -182,6 +196,130 @@ class MarksAheadTest {
     }
 
     assertThat(isBehind()).isFalse();
+  }
+
+  @Test
+  void aBackupHasTheMarksThatCameAheadAndClaimsNoTimeAfterThem() {
+    long cutAtMs = world.scheduler().wallMs();
+    healAfter(this::takeAway);
+
+    Backup.Contents backup = new Recovery(west.server()).backUp();
+    assertStillBehind();
+    var mirror = new Mirror();
+    mirror.jumpTo(backup.view());
+    backup.ahead().ifPresent(mirror::accept);
+
+    assertThat(backup.heading().timeMs()).isBetween(cutAtMs - 2000, cutAtMs + 500);
+    assertThat(new NoticedDenials(mirror.knowledge(LocalLocks.NONE)).addTo(mirror, mirror.index()))
+        .containsExactlyInAnyOrder(
+            "lock principal:" + BACKUP,
+            "revoke " + Population.keyOf(DEPLOY).subject().id(),
+            "lock device:" + SWITCH.name());
+  }
+
+  @Test
+  void aWitnessHandsItsNoticesToADirectoryThatWasRestoredWithoutThem() {
+    Backup.Contents backup = new Recovery(west.server()).backUp();
+    healAfter(this::takeAway);
+    world.directory().forEach(Member::wipe);
+    for (var far : WEST.others()) {
+      List<Member> witness = world.witness(far);
+      world.servers(far).forEach(Server::kill);
+      witness.forEach(Member::wipe);
+      witness.getFirst().startWithOverride();
+      witness.stream().skip(1).forEach(Member::start);
+    }
+    world.runFor(ofSeconds(30));
+    assertStillBehind();
+
+    new Recovery(west.server()).restoreAlone(backup, world.directory());
+    LostDirectoryTest.awaitNewEra(world, backup, List.of(WEST));
+
+    assertThat(west.trySignIn(BACKUP)).isEqualTo(LOCKED);
+    assertThat(west.trySignIn(DEPLOY)).isEqualTo(REVOKED);
+    assertThat(west.trySignIn(MONITOR)).isEqualTo(Outcome.SIGNED_IN);
+  }
+
+  @Test
+  void aRevokedAdminTakesNoLocalLock() {
+    SignIn admin = Population.adminSignIn();
+    healAfter(() -> east.revoke(admin.subject()));
+
+    var lock = world.history().lockHere(Subject.principal(BACKUP), admin, WEST);
+
+    assertThat(lock.sendTo(west.server()).await()).isEqualTo(REVOKED);
+    assertStillBehind();
+  }
+
+  @Test
+  void aMarkOnOneSignInRetiresThePlainNameAndShowsInListings() {
+    var signIn = west.signIn(BACKUP);
+    west.logIn(signIn, ROUTER);
+    healAfter(() -> east.revoke(signIn.signIn().subject()));
+
+    Broker broker = west.server().broker();
+    var home = world.layout().homeOf(ROUTER);
+    var page = broker.roster().list(home, new LoginQuery(BACKUP, "", false, false), 0, 0, 10);
+    world.runUntil(page::isDone);
+
+    assertThat(page.join().logins()).singleElement().matches(LoginPage.Listed::revoked);
+    assertThat(broker.knowledge().isPlainRetired(BACKUP, SWITCH.name())).isTrue();
+    assertThat(broker.knowledge().isPlainRetired(MONITOR, SWITCH.name())).isFalse();
+    assertStillBehind();
+  }
+
+  @Test
+  void aGrantThatFollowsItsDevicesIntoANewGroupDeniesNothing() {
+    Shell shell = west.logIn(MONITOR, ROUTER);
+    var grant = new Grant(GRANT.name(), List.of("*"), List.of("new"), GRANT.role());
+    var groups = Stream.concat(ROUTER.groups().stream(), Stream.of("new")).toList();
+
+    healAfter(
+        () -> east.apply(new Edit.PutDevice(ROUTER.withGroups(groups)), new Edit.PutGrant(grant)));
+
+    assertThat(shell.run(COMMAND)).isEqualTo(PERMITTED);
+    assertStillBehind();
+  }
+
+  @Test
+  void marksGoAheadOfAnEditOfAPlatform() {
+    Shell revoked = west.logIn(BACKUP, ROUTER);
+    Shell good = west.logIn(MONITOR, ROUTER);
+    PlatformProfile own = Platforms.SHIPPED.of(ROUTER);
+
+    healAfter(
+        () -> {
+          assertThat(east.apply(new Edit.PutPlatform(own))).isEqualTo(SAVED);
+          east.revoke(BACKUP);
+        });
+
+    assertThat(revoked.run(COMMAND)).isEqualTo(REVOKED);
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+    assertStillBehind();
+  }
+
+  @Test
+  void aYesThatAllowedForTheNoticesIsKeptUntilTheNextOneAboutItsUser() {
+    var signIn = west.signIn(BACKUP);
+    Shell revoked = west.logIn(signIn, ROUTER);
+    Shell good = west.logIn(signIn, ROUTER);
+    healAfter(() -> east.revoke(revoked));
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+
+    world.homeOf(ROUTER).forEach(Member::kill);
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+    world.homeOf(ROUTER).forEach(Member::start);
+    east.revoke(good);
+    world.runFor(ofSeconds(4));
+
+    assertThat(good.run(COMMAND)).isEqualTo(REVOKED);
+    assertStillBehind();
+  }
+
+  private void takeAway() {
+    east.lock(Subject.principal(BACKUP));
+    east.revoke(Population.keyOf(DEPLOY).subject());
+    east.apply(new Edit.RemoveDevice(SWITCH.name()));
   }
 
   /** Returns at P6's deadline. */
