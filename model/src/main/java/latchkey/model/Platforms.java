@@ -53,10 +53,13 @@ public final class Platforms {
 
   /** Whether a device can have this platform in a cluster at this feature level. */
   public static boolean isUsableAt(int level, PlatformProfile profile) {
-    Feature needed =
-        profile.equals(ShippedPlatforms.LINUX_RADIUS)
-            ? Feature.LOGIN_NAMES
-            : Feature.PLATFORM_RECORDS;
-    return needed.isOnAt(level) || Platform.FIRST_SIX.contains(profile.platform());
+    return featureOf(profile).isOnAt(level) || Platform.FIRST_SIX.contains(profile.platform());
+  }
+
+  /** What brought a platform that is not one of the first six. */
+  public static Feature featureOf(PlatformProfile profile) {
+    return profile.equals(ShippedPlatforms.LINUX_RADIUS)
+        ? Feature.LOGIN_NAMES
+        : Feature.PLATFORM_RECORDS;
   }
 }

@@ -57,7 +57,7 @@ final class PlatformPlan {
   Platform named(String name) {
     Platform platform = profile(name).platform();
     if (!Platforms.isUsableAt(level, profile(name))) {
-      throw Refused.invalid("The platform " + platform.label() + " needs" + NEEDS_LEVEL);
+      throw tooNew(profile(name));
     }
     return platform;
   }
@@ -73,6 +73,7 @@ final class PlatformPlan {
 
   /** A platform's edit must suit the roles that the request leaves as they are, too. */
   void checkRolesOf(Estate after) {
+    checkLevelOf(after);
     for (Role role : after.policy().roles().values()) {
       for (Role.Addition addition : role.additions()) {
         PlatformProfile now = profiles.get(addition.platform());
@@ -86,6 +87,34 @@ final class PlatformPlan {
         }
       }
     }
+  }
+
+  /**
+   * Members look a platform up among those that their own release ships. If one of them lacks it,
+   * it refuses a change that the others apply.
+   */
+  private void checkLevelOf(Estate after) {
+    for (PlatformProfile shipped : Platforms.SHIPPED.all()) {
+      if (!Platforms.isUsableAt(level, shipped)
+          && reliesOn(shipped, after)
+          && !reliesOn(shipped, before)) {
+        throw tooNew(shipped);
+      }
+    }
+  }
+
+  private static boolean reliesOn(PlatformProfile shipped, Estate estate) {
+    return !estate.platforms().own().containsKey(shipped.name())
+        && (estate.devicesOn(shipped.platform()) > 0
+            || estate.policy().roles().values().stream()
+                .flatMap(role -> role.additions().stream())
+                .anyMatch(addition -> addition.platform().equals(shipped.name())));
+  }
+
+  private static Refused tooNew(PlatformProfile profile) {
+    return Refused.invalid(
+        "The platform %s needs feature level %d. Run 'latchkey upgrade' first."
+            .formatted(profile.name(), Platforms.featureOf(profile).level()));
   }
 
   private void check(Role.Addition addition) {

@@ -250,6 +250,28 @@ class PlatformPlanTest {
         .contains("PAN-OS");
   }
 
+  @Test
+  void noRoleNamesAPlatformThatAnOlderMemberLacks() {
+    level = 4;
+
+    assertThatThrownBy(() -> apply(roleAdding("linux-radius", "radius: [{type: 11, text: x}]")))
+        .hasMessageContaining("linux-radius needs feature level 5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norIsOneUncoveredByRemovingAnOwnPlatformOfItsName(boolean byARole) throws IOException {
+    level = 4;
+    apply("platforms: [{name: linux-radius, like: linux-radius, title: Ours}]");
+    apply(
+        byARole
+            ? roleAdding("linux-radius", "radius: [{type: 11, text: x}]")
+            : devicesOn("linux-radius"));
+
+    assertThatThrownBy(() -> apply("remove: {platforms: [linux-radius]}"))
+        .hasMessageContaining("linux-radius needs feature level 5");
+  }
+
   private static String devicesOn(String... platforms) {
     var text = new StringBuilder("devices:\n");
     for (int i = 0; i < platforms.length; i++) {
