@@ -19,9 +19,6 @@ final class LocalLockSaver {
   /** Most servers then hear that the locks are saved before their own turn comes. */
   private static final long MAX_DELAY_MS = 1000;
 
-  /** The cut may come back with the locks saved, and last until this server has restarted. */
-  private static final long IN_DOUBT_AFTER_MS = 1500;
-
   private final Core core;
 
   /** It is repeated until its outcome is known, and kept until the mirror has that outcome. */
@@ -49,17 +46,19 @@ final class LocalLockSaver {
   }
 
   private void propose() {
-    if (attempt == null) {
-      attempt = next();
-      Proposal.SaveLocalLocks first = attempt;
-      core.loop.schedule(IN_DOUBT_AFTER_MS, () -> auditIfInDoubt(first));
-    }
-    if (attempt == null) {
+    boolean isNew = attempt == null;
+    attempt = isNew ? next() : attempt;
+    Proposal.SaveLocalLocks asked = attempt;
+    if (asked == null) {
       busy = false;
       return;
     }
-    core.directory
-        .propose(attempt, Saved.class)
+    List<String[]> intent =
+        isNew
+            ? asked.locks().stream().map(it -> recordOf(it).fields(0, it.number())).toList()
+            : List.of();
+    Intent.write(core, "mark", intent)
+        .thenCompose(_ -> core.directory.propose(asked, Saved.class))
         .whenComplete(
             (saved, failure) -> {
               busy = false;
@@ -85,20 +84,12 @@ final class LocalLockSaver {
   private void audit(List<LocalLock> proposed) {
     for (LocalLock lock : proposed) {
       if (core.view().marks().settledAt(lock) == savedAt) {
-        audit(lock, savedAt);
+        var _ = recordOf(lock).write(core, Stake.RESCUE, savedAt, lock.number());
       }
     }
   }
 
-  private void auditIfInDoubt(Proposal.@Nullable SaveLocalLocks sent) {
-    if (sent != null && sent.equals(attempt)) {
-      sent.locks().forEach(lock -> audit(lock, 0));
-    }
-  }
-
-  private void audit(LocalLock lock, long index) {
-    var _ =
-        new MarkRecord("lock", lock.subject(), "", lock.by().subject().id(), "")
-            .write(core, Stake.RESCUE, index, lock.number());
+  private static MarkRecord recordOf(LocalLock lock) {
+    return new MarkRecord("lock", lock.subject(), "", lock.by().subject().id(), "");
   }
 }

@@ -273,6 +273,11 @@ class UpstreamIT {
 
       second.health = Health.WELL;
       awaitRecord(second, "127.0.0.1 account " + token.user() + " show version");
+
+      second.health = Health.HANGS_UP;
+      assertThat(tagged.account("show clock")).isEqualTo("SUCCESS");
+      apply("upstreams: [{name: pair, servers: ['%s']}]".formatted(old.address()));
+      awaitRecord(old, "127.0.0.1 account " + token.user() + " show clock");
     }
   }
 

@@ -179,6 +179,21 @@ class LocalLocksTest {
   }
 
   @InWorlds
+  void soIsOneWhoseServerDiesBeforeTheReply(long seed) {
+    var world = World.threeRegions(seed);
+    world.servers(WEST).forEach(server -> server.audit().remember("mark"));
+    cutOffWest(world);
+    lockInWest(world, JOB, admin(world), DONE);
+    long before = world.leaderOf(world.directory()).highestMarkIndex();
+
+    world.heal();
+    world.runUntil(() -> world.directory().stream().anyMatch(it -> it.highestMarkIndex() > before));
+
+    assertThat(world.servers(WEST).stream().flatMap(server -> server.audit().kept.stream()))
+        .anyMatch(record -> JOB.id().equals(record.get("subject")));
+  }
+
+  @InWorlds
   void noUnlockOvertakesTheSavingOfALock(long seed) {
     var world = World.threeRegions(seed);
     cutOffWest(world);

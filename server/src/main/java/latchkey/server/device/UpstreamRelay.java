@@ -124,9 +124,15 @@ record UpstreamRelay(TacacsDevice client, Prefix box, UpstreamServers servers) i
   @Override
   public void copy(Verbatim masked) {
     Runnable lost = client.metrics.lostUpstreamRecords::inc;
-    Optional.ofNullable(client.broker.view().estate().upstreams().get(client.device.upstream()))
-        .flatMap(this::routeTo)
-        .ifPresentOrElse(route -> servers.copy(route, masked, lost), lost);
+    currentRoute()
+        .ifPresentOrElse(
+            first -> servers.copy(() -> currentRoute().orElse(first), masked, lost), lost);
+  }
+
+  private Optional<Route> currentRoute() {
+    return Optional.ofNullable(
+            client.broker.view().estate().upstreams().get(client.device.upstream()))
+        .flatMap(this::routeTo);
   }
 
   private CompletableFuture<Route> admit(Asker asker) {

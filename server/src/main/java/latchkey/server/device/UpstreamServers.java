@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import latchkey.model.Prefix;
 import latchkey.model.Upstream;
 import latchkey.model.Upstream.Server;
@@ -101,13 +102,18 @@ final class UpstreamServers {
     return answer;
   }
 
-  /** Sends the record until a server has kept it. Runs {@code lost} if none does in time. */
-  void copy(Route route, Verbatim record, Runnable lost) {
+  /**
+   * Sends the record until a server has kept it. Runs {@code lost} if none does in time.
+   *
+   * @param routes is asked for each try, since an admin may mend the upstream meanwhile
+   */
+  void copy(Supplier<Route> routes, Verbatim record, Runnable lost) {
     long untilMs = nowMs() + KEEP_RECORD_MS;
     Task sending =
         () -> {
           while (nowMs() < untilMs && recordCalls.tryAcquire(untilMs - nowMs(), MILLISECONDS)) {
             try {
+              Route route = routes.get();
               if (inOrder(route).stream().anyMatch(server -> keeps(route, server, record))) {
                 return;
               }
