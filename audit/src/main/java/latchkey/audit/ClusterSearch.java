@@ -76,13 +76,9 @@ public record ClusterSearch(Supplier<Layout> layouts, Channel channel) {
                 .toArray(CompletableFuture<?>[]::new))
         .handle(
             (_, _) -> {
-              Ranges wanted = Ranges.union(landmarks.stream().map(Landmark::record).toList());
-              var missing = Set.copyOf(wanted.minus(Ranges.union(stocks)).list());
+              Ranges held = Ranges.union(stocks);
               return landmarks.stream()
-                  .filter(
-                      it ->
-                          stocks.size() + 1 >= members.size()
-                              && missing.containsAll(it.record().list()))
+                  .filter(it -> stocks.size() + 1 >= members.size() && it.isMissingFrom(held))
                   .map(Landmark::ifMissing)
                   .toList();
             });

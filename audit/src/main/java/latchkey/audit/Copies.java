@@ -70,6 +70,7 @@ public final class Copies {
   private volatile long owed;
   private final AtomicInteger writing = new AtomicInteger();
   private volatile boolean resting;
+  private volatile boolean blank;
   private Loop.Timer nextRound = () -> {};
   private long roundBeganMs;
   private long nextRoundMs;
@@ -107,10 +108,17 @@ public final class Copies {
     coverage = new Coverage(members);
     stragglers = new Stragglers(loop, members, writers);
     backlog = new Backlog(self.id(), loop, own, members, regionsMembers);
-    disclosure = new Disclosure(self.id(), own, members);
+    disclosure =
+        new Disclosure(
+            self.id(), own, members, () -> blank ? 1 + loop.monotonicMs() - startedMs : 0);
     if (searched) {
       members.tell(new Hearing());
     }
+  }
+
+  /** For a server that has found no files of an earlier run. Call it before the start. */
+  public void beginBlank() {
+    blank = true;
   }
 
   /** Starts watching the members, and repairing. */
@@ -311,7 +319,7 @@ public final class Copies {
     }
     boolean copying = withMembers();
     boolean roomHere = stock == null || !stock.isFull();
-    long elsewhere = members.all.stream().filter(it -> !it.isFull() && !it.isNeighbour()).count();
+    long elsewhere = members.machinesWithRoom();
     boolean enough =
         copying
             ? elsewhere + (roomHere ? 1 : 0) >= 2
@@ -338,7 +346,7 @@ public final class Copies {
     if (stock == null || !copying) {
       return completedFuture(null);
     }
-    Ranges shortfall = members.lacking(new Shortfall.Share(stock.held(), searched));
+    Ranges shortfall = members.lacking(stock.held(), searched);
     if (searched) {
       coverage.look(stock.held(), shortfall, expired);
       stragglers.holds(stock.held());

@@ -3,6 +3,7 @@ package latchkey.audit;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import latchkey.audit.Members.Member;
 
 /**
@@ -13,6 +14,7 @@ import latchkey.audit.Members.Member;
 final class Disclosure {
   private final OwnDisk own;
   private final Members members;
+  private final LongSupplier blankForMs;
 
   /** Stands for what files that are still unread or unnumbered may hold. No member ever has it. */
   private final Ranges unread;
@@ -23,7 +25,9 @@ final class Disclosure {
   /** What has been acknowledged, and not yet seen on its disk or on two members. */
   private Ranges fresh = Ranges.NONE;
 
-  Disclosure(String server, OwnDisk own, Members members) {
+  /** {@code blankForMs} is as in {@link Unshared}. */
+  Disclosure(String server, OwnDisk own, Members members, LongSupplier blankForMs) {
+    this.blankForMs = blankForMs;
     this.own = own;
     this.members = members;
     unread = unreadOf(server);
@@ -72,7 +76,9 @@ final class Disclosure {
   }
 
   private CompletableFuture<?> tell(Ranges unshared, List<String> unused) {
-    return members.poll(true, Optional.of(new Unshared(unshared, unused, members.absent())));
+    return members.poll(
+        true,
+        Optional.of(new Unshared(unshared, unused, members.absent(), blankForMs.getAsLong())));
   }
 
   /** With one member silent already, the silence of another names the region in any case. */

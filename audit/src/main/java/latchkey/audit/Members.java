@@ -186,6 +186,10 @@ final class Members {
       return last == null ? Ranges.NONE : last.held();
     }
 
+    private Shortfall.Share share(boolean counts) {
+      return new Shortfall.Share(lastHeld(), spread ? machine : holder.id(), counts);
+    }
+
     private boolean isLost() {
       return silent && loop.monotonicMs() - heardAtMs > LOST_AFTER_MS;
     }
@@ -395,21 +399,30 @@ final class Members {
         .reduce(Ranges.NONE, Ranges::plus);
   }
 
+  /** Those of the records that members on two machines hold. */
   Ranges heldByTwo(Ranges records) {
-    Ranges once = Ranges.NONE;
-    Ranges twice = Ranges.NONE;
-    for (Member member : all) {
-      Ranges held = member.held().within(records);
-      twice = twice.plus(held.within(once));
-      once = once.plus(held);
-    }
-    return twice;
+    return Shortfall.onTwoMachines(
+        records, all.stream().map(it -> it.share(!it.isLost())).toList());
   }
 
-  /** What this machine or a member was last seen with, and is not on two members that answer. */
-  Ranges lacking(Shortfall.Share own) {
-    var shares = new ArrayList<>(List.of(own));
-    all.forEach(member -> shares.add(new Shortfall.Share(member.lastHeld(), member.answers())));
+  /** How many other machines have a member that takes records. */
+  long machinesWithRoom() {
+    return all.stream()
+        .filter(it -> !it.isFull() && !it.isNeighbour())
+        .map(it -> it.share(true).machine())
+        .distinct()
+        .count();
+  }
+
+  /**
+   * What this disk or a member was last seen with, and members that answer lack on two machines.
+   *
+   * @param counts whether this disk's records are a member's copies
+   */
+  Ranges lacking(Ranges own, boolean counts) {
+    var shares = new ArrayList<Shortfall.Share>();
+    shares.add(new Shortfall.Share(own, spread ? ownMachine : self.id(), counts));
+    all.forEach(member -> shares.add(member.share(member.answers())));
     return shortfall.update(shares);
   }
 }

@@ -16,9 +16,9 @@ import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sees to it that some other member holds each record that this machine does. Servers and members
- * all run it, so every record comes to be on two members, and is again after any loss. For the loop
- * alone.
+ * Sees to it that a member on another machine holds each record that this one does. Servers and
+ * members all run it, so every record comes to be with members on two machines, and is again after
+ * any loss. For the loop alone.
  */
 final class Repair {
   /** A round starts no new copy after this long, so that it soon looks at newer records. */
@@ -138,7 +138,7 @@ final class Repair {
    */
   private Ranges uncovered(Ranges records) {
     return searched
-        ? records.minus(members.heldByOne(records, _ -> true))
+        ? records.minus(members.heldByOne(records, it -> !it.isNeighbour()))
         : records
             .minus(members.heldByOne(records, Member::answers))
             .minus(members.heldByTwo(records));

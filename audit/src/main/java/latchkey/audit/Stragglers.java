@@ -28,7 +28,18 @@ final class Stragglers {
 
   private static final int MOST_KEPT = 16;
 
-  private record Heard(long atMs, Unshared unshared) {}
+  private record Heard(long atMs, Unshared unshared) {
+    /** Whether its server began blank after that word. Delays make a start seem a little later. */
+    boolean replaces(Heard earlier) {
+      return unshared.blankForMs() != 0
+          && earlier.atMs <= blankAtMs()
+          && (earlier.unshared.blankForMs() == 0 || blankAtMs() - earlier.blankAtMs() > GONE_MS);
+    }
+
+    private long blankAtMs() {
+      return atMs - unshared.blankForMs();
+    }
+  }
 
   /** A member has lost its newest records, and only this server can say whether some were its. */
   private record Loss(String server, String member) {}
@@ -49,6 +60,10 @@ final class Stragglers {
   private final Map<Member, List<String>> awaited = new HashMap<>();
 
   private final Map<String, Deque<Heard>> servers = new HashMap<>();
+
+  /** The last words of servers that have been replaced, for which no later word can answer. */
+  private final Set<Heard> replaced = new HashSet<>();
+
   private final Map<Loss, Long> lostAtMs = new HashMap<>();
   private final Set<Loss> logged = new HashSet<>();
   private final Set<String> loggedOldFiles = new HashSet<>();
@@ -65,18 +80,22 @@ final class Stragglers {
   Stragglers(Loop loop, Members members, Writers writers) {
     this.writers = writers;
     recalled =
-        new Heard(loop.monotonicMs() - GONE_MS, new Unshared(Ranges.NONE, List.of(), List.of()));
+        new Heard(loop.monotonicMs() - GONE_MS, new Unshared(Ranges.NONE, List.of(), List.of(), 0));
     this.loop = loop;
     this.members = members;
   }
 
   void hear(String server, Unshared unshared) {
+    var word = new Heard(loop.monotonicMs(), unshared);
+    if (writers.unfinished().contains(server) && word.replaces(lastOf(server))) {
+      replaced.add(lastOf(server));
+    }
     if (writers.heard().add(server)) {
       newcomers.add(server);
     }
     writers.unfinished().add(server);
     Deque<Heard> heard = servers.computeIfAbsent(server, _ -> new ArrayDeque<>());
-    heard.add(new Heard(loop.monotonicMs(), unshared));
+    heard.add(word);
     if (heard.size() > MOST_KEPT) {
       heard.remove();
     }
@@ -162,6 +181,10 @@ final class Stragglers {
         && isHeld(last, List.of(member.holder.id()));
   }
 
+  private boolean leftNothingUnseenAt(Member member, Heard last) {
+    return sawAllOf(member, last) || didWithout(member, last);
+  }
+
   private void recall() {
     writers
         .unfinished()
@@ -187,6 +210,7 @@ final class Stragglers {
   private void settleLosses() {
     recall();
     settleOldFiles();
+    replaced.removeIf(last -> members.all.stream().allMatch(it -> leftNothingUnseenAt(it, last)));
     lostAtMs.entrySet().removeIf(it -> isMadeGood(it.getKey(), it.getValue()));
     awaitsAServer = !lostAtMs.isEmpty();
     logged.retainAll(lostAtMs.keySet());
@@ -247,6 +271,9 @@ final class Stragglers {
     long beganMs = loop.monotonicMs() - doubt.ageMs();
     return !awaitsAServer
         && !awaitsOldFiles()
+        && members.all.stream()
+            .filter(it -> doubt.isAbout(it.holder.id()))
+            .allMatch(it -> replaced.stream().allMatch(last -> leftNothingUnseenAt(it, last)))
         && servers.values().stream()
             .allMatch(
                 heard ->

@@ -10,5 +10,11 @@ import latchkey.wire.Since;
  * @param neighbours the members to which it sends none: those on its own machine, or all of them
  *     once it is stopping and they hold all that it wrote
  * @param absent the members that have long been silent, which it turns to only when others fail
+ * @param blankForMs how long ago it started, if that was with no files; or else 0. It then knows
+ *     nothing of what was written under its id before
  */
-record Unshared(Ranges records, List<String> neighbours, @Since(4) List<String> absent) {}
+record Unshared(
+    Ranges records,
+    List<String> neighbours,
+    @Since(4) List<String> absent,
+    @Since(6) long blankForMs) {}

@@ -25,6 +25,34 @@ class GapsTest {
   }
 
   @Test
+  void soDoesOneThatHasOnlyTheEndOfARun() {
+    region.load(2000);
+    region.hosts().forEach(Host::destroy);
+    region.hosts().forEach(Host::start);
+    writeDuring(0, 20);
+
+    landmarks.add(wholeRun());
+
+    assertThat(gaps()).containsExactly(new Gap("west", 0, 10));
+  }
+
+  @Test
+  void numbersThatWereNeverKeptShowNoLoss() {
+    writeDuring(0, 20);
+
+    landmarks.add(wholeRun());
+
+    assertThat(gaps()).isEmpty();
+  }
+
+  private Landmark wholeRun() {
+    return new Landmark(
+        Ranges.of(region.server.id, "run", 1, 1000),
+        region.acknowledged.size(),
+        new Gap("west", 0, 10));
+  }
+
+  @Test
   void membersThatAreOnlySilentShowNoLoss() {
     writeDuring(0, 10);
     region.refusesAtOnce = true;
@@ -38,7 +66,7 @@ class GapsTest {
   private void writeDuring(long fromMs, long untilMs) {
     region.load(2000);
     var last = new Ranges(List.of(region.acknowledged.getLast().range()));
-    landmarks.add(new Landmark(last, new Gap("west", fromMs, untilMs)));
+    landmarks.add(new Landmark(last, 1, new Gap("west", fromMs, untilMs)));
     region.scheduler.runFor(5000);
   }
 

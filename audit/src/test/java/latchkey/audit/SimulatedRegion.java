@@ -212,6 +212,9 @@ final class SimulatedRegion {
       copies.writers().recall(written == null ? Ranges.NONE : written.newest(), held);
       written = copies.writers();
       service = new HolderService("west", this, copies, () -> leads, scheduler.nowMs() * 1000 + 1);
+      if (disk.isEmpty()) {
+        copies.beginBlank();
+      }
       copies.start();
     }
 

@@ -43,6 +43,50 @@ class SureCopiesTest {
   }
 
   @Test
+  void twoMembersOnOneMachineAreOneCopy() {
+    region.grow();
+    for (int i = 0; i < 3; i++) {
+      region.members.get(i + 3).kernel = region.members.get(i).kernel;
+      restart(region.members.get(i + 3));
+    }
+    region.scheduler.runFor(10_000);
+    Stored record = Records.of("gone", "run", 1, 1, Records.command("alice", "r1"));
+
+    var _ = region.members.get(0).keep(Batch.of(List.of(record)), false);
+    var _ = region.members.get(3).keep(Batch.of(List.of(record)), false);
+    region.scheduler.runFor(5000);
+    region.members.get(0).destroy();
+    region.members.get(3).destroy();
+
+    assertThat(isOnAMember(record)).isTrue();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aReplacementDoesNotVouchForWhatItsPredecessorSentToASilentMember(long seed) {
+    region = new SimulatedRegion(seed, Map.of());
+    region.refusesAtOnce = true;
+    region.load(6000);
+    Stored last = region.acknowledged.getLast();
+    Host taker =
+        region.members.stream()
+            .filter(it -> it.disk.containsKey(last.place()))
+            .findFirst()
+            .orElseThrow();
+    taker.machine.process().kill();
+    region.server.destroy();
+    region.scheduler.runFor(1000);
+    region.server.start();
+    region.scheduler.runFor(20_000);
+
+    assertThat(unanswered(region.server)).contains("west");
+
+    taker.start();
+    region.scheduler.runFor(10_000);
+    assertWhole(region.server);
+  }
+
+  @Test
   void aMemberThatIsBesideTheKnownNeighbourInItsShardIsElsewhere() {
     region.server.kernel = region.members.get(0).kernel;
     region.members.get(1).loading = true;

@@ -36,6 +36,7 @@ import latchkey.feed.View;
 import latchkey.linux.DurableFile;
 import latchkey.linux.Poller;
 import latchkey.linux.Priority;
+import latchkey.server.KeptRecords;
 import latchkey.server.audit.AuditWriter;
 import latchkey.server.audit.Platforms;
 import latchkey.server.audit.Remasking;
@@ -52,6 +53,7 @@ final class ServerAudit implements Trail, Retention {
 
   final AuditWriter writer;
   final ClusterSearch search;
+  final KeptRecords acknowledged;
 
   /** For brief questions. It uses connections that are open anyway. */
   final ClusterSearch inquiry;
@@ -68,7 +70,6 @@ final class ServerAudit implements Trail, Retention {
   private volatile BooleanSupplier levelIsCurrent = () -> false;
   private volatile LongSupplier groupTimeMs = () -> 0;
   private volatile boolean isOneOfACrowd;
-  private volatile Extent lastKept = Extent.EMPTY;
   private volatile Supplier<View> view = () -> View.EMPTY;
 
   ServerAudit(Node node, ServerOptions options, PrometheusRegistry metrics) throws IOException {
@@ -91,9 +92,13 @@ final class ServerAudit implements Trail, Retention {
             () -> node.around.layout().membersIn(node.around.self().region()),
             member -> GroupTime.guessAt(member, node.around));
     recordsExpire = node.config.settings().auditRetention().isPresent();
+    acknowledged = new KeptRecords(node.config.settings().auditRetention());
     lastTime = new LastTime(dir, () -> groupTimeMs.getAsLong(), lane.loop()::monotonicMs);
     keeping = AuditLane.open(node, "audit-copies");
     copies = AuditLane.copies(node, () -> groupTimeMs.getAsLong(), keeping, lane, shelf, false);
+    if (blank) {
+      copies.beginBlank();
+    }
     node.own(() -> copies.leave().completeOnTimeout(null, LEAVE_PATIENCE_MS, MILLISECONDS).join());
     var collector = options.syslog().map(node::resolve).orElse(null);
     Syslog syslog = collector == null ? null : new Syslog(collector, node.id());
@@ -151,11 +156,6 @@ final class ServerAudit implements Trail, Retention {
   /** For any thread. */
   ServerNote note() {
     return new ServerNote(Release.NAME, copies.health().ownDiskIsBad(), exporters.lags());
-  }
-
-  /** For any thread. The newest batch that two machines have. */
-  Extent lastKept() {
-    return lastKept;
   }
 
   /** A log that does all the work of writing, but keeps nothing. */
@@ -232,7 +232,7 @@ final class ServerAudit implements Trail, Retention {
         .whenComplete(
             (_, failure) -> {
               if (failure == null) {
-                lastKept = batch.extent();
+                acknowledged.add(batch.extent());
                 Poller.wakingOnce(() -> kept.complete(null));
               } else {
                 kept.completeExceptionally(failure);

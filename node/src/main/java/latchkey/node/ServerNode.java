@@ -141,7 +141,7 @@ public final class ServerNode {
     node.warnOf(apiTls::expiry);
     Supplier<Upkeep> upkeep = () -> node.around.link().upkeep().orElseThrow().and(apiTls.expiry());
     broker.report(() -> log.note().with(upkeep.get()));
-    broker.servers().follow(log::lastKept);
+    broker.servers().follow(log.acknowledged);
     String region = node.config.identity().region();
     passOnIfStalled(turn, broker);
     var requests = new RequestMetrics(metrics);

@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import latchkey.audit.Extent;
 import latchkey.audit.Gap;
 import latchkey.audit.Landmark;
 import latchkey.audit.Ranges;
@@ -29,7 +27,7 @@ public final class ServerList {
 
   private final Core core;
   private final long startedAtMs;
-  private volatile Supplier<Extent> lastKept = () -> Extent.EMPTY;
+  private volatile KeptRecords kept = new KeptRecords(Optional.empty());
 
   /** In group time, or 0 until that is known. */
   private long startedMs;
@@ -43,9 +41,8 @@ public final class ServerList {
     startedAtMs = core.loop.monotonicMs();
   }
 
-  /** {@code batch} gives this run's newest records that the audit log has acknowledged. */
-  public void follow(Supplier<Extent> batch) {
-    lastKept = batch;
+  public void follow(KeptRecords records) {
+    kept = records;
   }
 
   /** Records that a search of these times must be able to find. None if the directory is silent. */
@@ -55,7 +52,11 @@ public final class ServerList {
         .exceptionally(_ -> List.of())
         .thenApply(
             all ->
-                landmarksOf(all).stream().filter(it -> it.ifMissing().untilMs() > fromMs).toList());
+                landmarksOf(all).stream()
+                    .filter(
+                        it ->
+                            it.ifMissing().untilMs() > fromMs && it.ifMissing().fromMs() < untilMs)
+                    .toList());
   }
 
   /** Call it on the loop, at each renewal of the lease. */
@@ -64,18 +65,14 @@ public final class ServerList {
     if (core.oneOfACrowd && core.lease.standing() == Standing.CUT) {
       quietUntilMs = nowMs + core.around.random().nextLong(AFTER_A_HEAL_MS / 6, AFTER_A_HEAL_MS);
     }
-    Extent batch = lastKept.get();
-    boolean due = nowMs >= dueAtMs || (!toldOfARecord && !batch.ranges().isEmpty());
+    boolean due = nowMs >= dueAtMs || (!toldOfARecord && !kept.isEmpty());
     if (due
         && nowMs >= quietUntilMs
         && core.lease.standing() == Standing.CURRENT
         && Feature.SERVER_REGISTER.isOnAt(core.mirror.level())) {
       startedMs = startedMs != 0 ? startedMs : core.lease.timeMs() - (nowMs - startedAtMs);
       dueAtMs = nowMs + ListedServer.PERIOD_MS;
-      Optional<Kept> last =
-          batch.ranges().list().stream()
-              .findFirst()
-              .map(it -> new Kept(it.run(), it.end() - 1, batch.oldestMs()));
+      Optional<Kept> last = kept.report();
       toldOfARecord = last.isPresent();
       core.directory
           .enlist(startedMs, last)
@@ -99,9 +96,26 @@ public final class ServerList {
         long untilMs = run.untilMs() == Long.MAX_VALUE ? silentFromMs : run.untilMs();
         var period = new Gap(server.region(), run.fromMs(), untilMs);
         run.last()
-            .filter(it -> it.timeMs() >= oldestMs)
-            .map(it -> Ranges.of(server.id(), it.run(), it.seq(), it.seq() + 1))
-            .ifPresent(record -> landmarks.add(new Landmark(record, period)));
+            .ifPresent(last -> landmarks.addAll(landmarksOf(server.id(), last, period, oldestMs)));
+      }
+    }
+    return landmarks;
+  }
+
+  /** Those of one run, from {@code oldestMs} on. Without its last record, any of it may be lost. */
+  static List<Landmark> landmarksOf(String server, Kept last, Gap period, long oldestMs) {
+    var landmarks = new ArrayList<Landmark>();
+    if (last.timeMs() >= oldestMs) {
+      landmarks.add(
+          new Landmark(Ranges.of(server, last.run(), last.seq(), last.seq() + 1), 1, period));
+    }
+    for (ListedServer.Stretch it : last.stretches()) {
+      if (it.oldestMs() >= oldestMs) {
+        landmarks.add(
+            new Landmark(
+                Ranges.of(server, last.run(), it.first(), it.end()),
+                it.count(),
+                new Gap(period.region(), it.oldestMs(), it.newestMs() + 1)));
       }
     }
     return landmarks;
