@@ -189,7 +189,7 @@ final class CloseCommand implements Callable<Integer> {
     Map<LineSpec, LineSpec> seen = connection.seenLines().load();
     var closing = new ArrayList<LineSpec>();
     for (LoginsReply.Row row : rows) {
-      LineSpec asSeen = seen.get(row.line().unseen());
+      LineSpec asSeen = seen.get(row.line().whereKept());
       if (spared.contains(row.line().unseen())) {
         report.inUse().add(row.line());
       } else if (address == null && row.formerAddress() != null) {
@@ -213,7 +213,7 @@ final class CloseCommand implements Callable<Integer> {
             .filter(row -> from == null || from.equals(row.line().remoteAddress()))
             .filter(row -> port == null || port.equals(row.line().port()))
             .filter(row -> box == null || box.equals(row.address()))
-            .filter(row -> distinct.add(row.line().unseen()))
+            .filter(row -> distinct.add(row.line().whereKept()))
             .toList();
     if (lines.isEmpty() && !found.unanswered().isEmpty()) {
       throw new IllegalStateException(
@@ -222,7 +222,7 @@ final class CloseCommand implements Callable<Integer> {
     if (lines.isEmpty()) {
       throw new IllegalArgumentException("no open line matches. See: latchkey logins");
     }
-    if (lines.size() > 1 && !all && !whole) {
+    if (lines.stream().map(it -> it.line().unseen()).distinct().count() > 1 && !all && !whole) {
       throw new IllegalArgumentException(
           "several lines match. Add --from, --port, --address or --all.\n"
               + lines.stream()

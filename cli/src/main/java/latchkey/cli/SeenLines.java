@@ -26,12 +26,12 @@ record SeenLines(SeenFile file) {
     return new SeenNames(new SeenFile("names", file.cluster()));
   }
 
-  /** By {@link LineSpec#unseen}, the oldest first. */
+  /** By {@link LineSpec#whereKept}, the oldest first. */
   SequencedMap<LineSpec, LineSpec> load() throws IOException {
     var lines = new LinkedHashMap<LineSpec, LineSpec>();
     file.read(Saved.class, Saved::lines)
         .orElse(List.of())
-        .forEach(line -> lines.put(line.unseen(), line));
+        .forEach(line -> lines.put(line.whereKept(), line));
     return lines;
   }
 
@@ -41,7 +41,7 @@ record SeenLines(SeenFile file) {
     }
     SequencedMap<LineSpec, LineSpec> lines = load();
     // A line may span two pages, and the earlier of them showed less of it.
-    shown.reversed().forEach(line -> lines.putLast(line.unseen(), line));
+    shown.reversed().forEach(line -> lines.putLast(line.whereKept(), line));
     while (lines.size() > shown.size() + MOST_EARLIER_LINES) {
       lines.pollFirstEntry();
     }

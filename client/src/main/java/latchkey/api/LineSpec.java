@@ -40,4 +40,10 @@ public record LineSpec(
   public LineSpec unseen() {
     return new LineSpec(device, user, protocol, remoteAddress, port, loginName, box, null);
   }
+
+  /** The same, but two regions that both keep the line give different values. */
+  public LineSpec whereKept() {
+    String keeper = seen == null ? null : seen.replaceFirst("^[0-9]+-([0-9]+).*", "$1");
+    return new LineSpec(device, user, protocol, remoteAddress, port, loginName, box, keeper);
+  }
 }

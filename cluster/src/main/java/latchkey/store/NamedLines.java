@@ -13,6 +13,7 @@ import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Decision;
 import latchkey.model.Device;
+import latchkey.model.Drain;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.LoginName;
@@ -37,6 +38,7 @@ import latchkey.store.shells.Loss;
 import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
 import latchkey.store.tables.Holdings;
+import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 
 /** Puts a shard's commands to its {@link LoginBook}, unless the device has left this shard. */
@@ -59,6 +61,7 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
 
   @Override
   public void advance(long nowMs, long oldestMint) {
+    book.advance(nowMs);
     upkeep.advance(nowMs, oldestMint);
   }
 
@@ -214,6 +217,7 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
   @Override
   public void stateLost(long markIndexBefore, boolean endsTokens, long nowMs) {
     loss = loss.andAnother(markIndexBefore, endsTokens, nowMs);
+    book.lostLoginsSince(markIndexBefore);
     // Nothing but an admin can end a forgotten shell that never asks.
     Stream<String> unasked =
         mirror
@@ -221,9 +225,22 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
             .estate()
             .devices()
             .values()
-            .filter(it -> !it.platform().mayAskAboutCommands() && home.holds().test(Place.of(it)))
+            .filter(
+                it ->
+                    !it.platform().mayAskAboutCommands()
+                        && (home.holds().test(Place.of(it)) || wasLostWith(it)))
             .map(Device::name);
     book.noteEveryDeviceAnd(unasked, markIndexBefore, nowMs);
+  }
+
+  /** A region that was called lost has handed none of its logins over with its devices. */
+  private boolean wasLostWith(Device device) {
+    Drain drain = mirror.view().drains().of(home.region());
+    return Feature.SHELLS_OF_OTHER_HOMES.isOnAt(mirror.level())
+        && drain != null
+        && drain.splitAt() != 0
+        && drain.plan().name().equals(device.region())
+        && !home.hasLeft().test(device.name());
   }
 
   @Override
@@ -324,6 +341,7 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
 
   private Done close(StoreCommand.Close close, long nowMs) {
     Seen seen = close.seen();
+    Line line = asListed(close);
     Line present = mirror.view().estate().underItsPresentRecord(close.line());
     var closes = new LineCloses(book, nowMs, home.localLocks().get().against(present) != null);
     if (close.scope() != Scope.LINE) {
@@ -331,9 +349,31 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
     } else if (seen.confirmed()) {
       closes.disconnected(close.line(), seen.fingerprint());
     } else {
-      closes.end(close.line(), seen.fingerprint(), seen.atMs(), seen.barred());
+      closes.end(line, seen.fingerprint(), seen.atMs(), seen.barred());
     }
     return Done.DONE;
+  }
+
+  /** A close names its line by the device's present platform, and its region by the listing. */
+  private Line asListed(StoreCommand.Close close) {
+    Line line = close.line();
+    Seen seen = close.seen();
+    if (!Feature.FINAL_ENDINGS.isOnAt(mirror.level())
+        || seen.region().isEmpty()
+        || seen.confirmed()) {
+      return line;
+    }
+    Optional<Line> found =
+        close.scope() == Scope.LINE
+            ? book.find(line, seen.fingerprint())
+            : Optional.of(line).filter(book::hasNotesOf);
+    if (found.isEmpty()
+        && home.deviceOf(line) == null
+        && mirror.view().estate().devices().get(line.device()) != null
+        && !mirror.view().drains().all().isEmpty()) {
+      throw Home.movedSinceListed();
+    }
+    return found.orElse(line);
   }
 
   private Done accountOne(SessionRecord record) {

@@ -207,10 +207,11 @@ class LoginRightsTest {
   }
 
   @Test
-  void ofLoginsThatShareAPortALogoutEndsOneAndARevocationAll() {
-    Session first = shard.mint("alice", router);
-    Session second = shard.logIn("alice", router);
-    first.redeem(second.line);
+  void ofLoginsThatShareAPortALogoutEndsOneThatHasLeftAndARevocationAll() {
+    Session second = shard.mint("alice", router);
+    Session first = shard.logIn("alice", router).start();
+    first.stop();
+    second.redeem(first.line);
 
     shard.logOut(first.signIn);
     assertThat(second.command()).isEmpty();
@@ -287,5 +288,86 @@ class LoginRightsTest {
     assertThat(shard.mint("alice", host).given).isZero();
     shard.logIn("bob", host);
     assertThat(shard.mint("alice", host).given).isNotZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLogoutEndsAPortThatAnotherSignInUsedJustBefore(boolean withRecords) {
+    Session second = shard.mint("alice", router);
+    Session first = shard.logIn("alice", router);
+    if (withRecords) {
+      first.start().stop();
+    }
+    second.redeem(first.line);
+    assertThat(second.command()).isEmpty();
+
+    shard.logOut(second.signIn);
+
+    assertThat(second.command()).contains(NO_LOGIN);
+  }
+
+  @Test
+  void aLateCopyOfALoginKeepsNoLoggedOutShellRunning() {
+    Session late = shard.mint("alice", router);
+    Session shell = shard.logIn("alice", router).start();
+    late.redeem(shell.line);
+
+    shard.logOut(shell.signIn);
+
+    assertThat(shell.command()).contains(NO_LOGIN);
+    assertThat(late.start().command()).as("it was no copy, and a stop was lost").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"198.51.100.1", "198.51.100.0/30"})
+  void aRevokedShellStaysSoWhenItsBoxReturnsToItsNetwork(String carved) {
+    Device network = shard.put("network", "198.51.100.0/24", Platform.EOS);
+    Session stolen = shard.logIn("alice", network);
+    shard.boxInNetwork = "198.51.100.200";
+    Session neighbour = shard.logIn(stolen.signIn, network, JUMP_HOST);
+    shard.put("carved", carved, Platform.EOS);
+    shard.revoke(Subject.device("carved"));
+    shard.closeNamesOf(Subject.device("carved"));
+
+    shard.edit(new Edit.RemoveDevice("carved"));
+    shard.restart();
+    shard.boxInNetwork = "198.51.100.1";
+    Session next = shard.logIn(stolen.signIn, network, JUMP_HOST);
+
+    assertThat(stolen.command()).contains(BARRED);
+    assertThat(next.command()).isEmpty();
+    assertThat(neighbour.command()).isEmpty();
+  }
+
+  @Test
+  void aRadiusLoginPutsAPortInDoubtOnlyOfLaterMarks() {
+    Session shell = shard.logIn("alice", router);
+    shard.revoke(shard.mint("alice", nexus).token());
+
+    Session overRadius = shard.logInOverRadius(shard.signIn("alice"), router, "2");
+    assertThat(shell.command()).isEmpty();
+
+    shard.revoke(overRadius.token());
+    shard.logInOverRadius(shard.signIn("alice"), router, "3");
+    assertThat(shell.command()).contains(BARRED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1000, 21_000})
+  void aRestartPutsItInDoubtOnlyOfMarksThatMayNotHaveBeenCommitted(long ageMs) {
+    shard.loginLifetimeMs = 100 * LIFETIME_MS;
+    Session shell = shard.logIn("alice", router);
+    shard.revoke(shard.signIn("alice").subject());
+    shard.runFor(ageMs);
+
+    for (int restarts = 0; restarts < 2; restarts++) {
+      shard.nowMs += LIFETIME_MS;
+      shard.restart();
+      shard.state.enterStretch();
+      shard.runFor(30_000);
+      assertThat(shell.command().isEmpty()).isEqualTo(ageMs > 1000);
+    }
+    shard.revoke(shard.signIn("alice").subject());
+    assertThat(shell.command()).contains(BARRED);
   }
 }

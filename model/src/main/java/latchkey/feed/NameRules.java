@@ -4,10 +4,13 @@ import latchkey.model.Device;
 import latchkey.model.Fate;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
+import latchkey.model.Lineage;
 import latchkey.model.LoginName;
 import latchkey.model.Marks;
 import latchkey.model.Minted;
+import latchkey.model.Place;
 import latchkey.model.Platform;
+import latchkey.model.Prefix;
 import latchkey.model.Retirement;
 import latchkey.model.Retirements;
 import latchkey.model.Subject;
@@ -148,6 +151,27 @@ public final class NameRules {
     return tenure == null ? 0 : tenure.takenAt();
   }
 
+  /** The newest mark on a record that had taken the line's box out of its network, or 0. */
+  public long boxSweptAt(Line line) {
+    Place place =
+        retirements.ofDevice(line.device()).boxSweptAt() == 0
+            ? null
+            : view.estate().lastPlaceOf(line.device());
+    if (place == null) {
+      return 0;
+    }
+    // A box keeps its logins when its record grows from its address to a network, or shrinks.
+    Lineage.Origin left = view.estate().lineages().lastRenumbering(line.device());
+    Prefix now = place.prefix();
+    Prefix former = left == null ? now : left.from().place().prefix();
+    if (line.box().isEmpty()) {
+      return now.isHost() ? 0 : retirements.tenures().sweptAt(former, now);
+    }
+    return retirements
+        .tenures()
+        .sweptAt(Prefix.parse(line.box()), former.contains(now) ? former : now);
+  }
+
   /** An edit that ends a device's logins leaves a mark too, which kills its unspent tokens. */
   private Fate fateByMarks(Minted token) {
     if (marks.revocationOf(token) == null) {
@@ -166,6 +190,9 @@ public final class NameRules {
   private boolean isRetired(Minted token, Line line, long redeemedAt, boolean inDoubt) {
     if (line.kind() == LineKind.UNASKED) {
       return false;
+    }
+    if (boxSweptAt(line) > redeemedAt) {
+      return true;
     }
     if (LoginName.isSignInTag(line.number())) {
       return signInNameRetiredAt(token) > redeemedAt;
@@ -242,6 +269,19 @@ public final class NameRules {
     return isRecent(view.drains().splitAt(region));
   }
 
+  /** Whether the line's box may have shells from lately that another record or region lists. */
+  public boolean hadAnotherHome(Line line) {
+    Tenure tenure = tenureOf(line);
+    return (tenure != null && isRecent(tenure.leftAt())) || hasTwoHomes(line.device());
+  }
+
+  /** Whether an upstream takes the logins under the line's name, which is not retired. */
+  public boolean isLeftToAnUpstream(Line line) {
+    return line.number() == 0
+        && hasAnUpstream(line.device())
+        && !isPlainRetired(line.user(), line.device());
+  }
+
   /** A new era moves the horizon too, though no time has passed. */
   private boolean isRecent(long edit) {
     Retirement era = retirements.era();
@@ -262,7 +302,8 @@ public final class NameRules {
   }
 
   private long signInNameIndex(Minted token) {
-    return Math.max(signInNameRetiredAt(token), retirements.ofDevice(token.device()).endedAt());
+    Retirement device = retirements.ofDevice(token.device());
+    return newest(signInNameRetiredAt(token), device.endedAt(), device.boxSweptAt());
   }
 
   private long signInNameRetiredAt(Minted token) {

@@ -21,6 +21,7 @@ final class AddressChange {
   private final Estate after;
   private final long index;
   private final boolean retiresForUpstreams;
+  private final boolean keepsMarks;
   private final Table<String, Retirement>.Editor devices;
   private final List<Tenure> tenures = new ArrayList<>();
   private final Set<Prefix> addresses = new HashSet<>();
@@ -31,6 +32,7 @@ final class AddressChange {
     this.after = after;
     this.index = index;
     retiresForUpstreams = Feature.RETIRING_FOR_UPSTREAMS.isOnAt(level);
+    keepsMarks = Feature.MARKS_ON_BOXES.isOnAt(level);
     devices = old.devices().edit();
   }
 
@@ -98,15 +100,18 @@ final class AddressChange {
   private void pass(Prefix address, @Nullable Device from, @Nullable Device to) {
     Tenure known = old.tenures().at(address, from == null ? 0 : from.prefix().length());
     Optional<Tenure.Holder> giver = from == null ? known.leftBy() : Optional.of(asHolder(from));
+    long sweptAt = sweptAt(known, from);
     if (to == null) {
       if (from != null) {
-        tenures.add(new Tenure(address, known.takenAt(), index, known.crossedAt(), giver));
+        tenures.add(new Tenure(address, known.takenAt(), index, known.crossedAt(), giver, sweptAt));
       }
       return;
     }
     Optional<Retirement> ofAnother =
         giver.map(Tenure.Holder::names).filter(it -> !it.name().equals(to.name()));
     ofAnother.ifPresent(it -> inherit(to, it));
+    long sweptInside = address.isHost() ? 0 : ofAnother.map(Retirement::boxSweptAt).orElse(0L);
+    renameSignIns(to, Math.max(sweptAt, sweptInside));
     if (to.hasAnUpstream() && giver.isPresent() && (from == null || !from.hasAnUpstream())) {
       handOver(to);
     }
@@ -116,12 +121,27 @@ final class AddressChange {
     long takenAt = taken ? index : known.takenAt();
     if (takenAt != 0 || leftAt != 0 || known.leftBy().isPresent()) {
       long crossedAt = crossed ? leftAt : known.crossedAt();
-      tenures.add(new Tenure(address, takenAt, leftAt, crossedAt, Optional.empty()));
+      tenures.add(new Tenure(address, takenAt, leftAt, crossedAt, Optional.empty(), sweptAt));
       // A network passes on the crossings of its single boxes too.
       long inside = address.isHost() ? 0 : giver.map(it -> it.names().crossedAt()).orElse(0L);
       if (crossedAt != 0 || inside != 0) {
         Retirements.change(devices, to.name(), it -> it.crossed(Math.max(crossedAt, inside)));
       }
+    }
+  }
+
+  /** A mark from before the giver took the address was not meant for the box there. */
+  private long sweptAt(Tenure known, @Nullable Device from) {
+    long marked = from == null ? 0 : old.ofDevice(from.name()).sweptAt();
+    return keepsMarks && marked > Math.max(known.takenAt(), known.leftAt())
+        ? marked
+        : known.sweptAt();
+  }
+
+  /** A sign-in whose shell on that box was revoked must not log in there under the same name. */
+  private void renameSignIns(Device heir, long boxSweptAt) {
+    if (boxSweptAt != 0) {
+      Retirements.change(devices, heir.name(), it -> it.withABoxSweptAt(boxSweptAt));
     }
   }
 

@@ -1,5 +1,7 @@
 package latchkey.model;
 
+import latchkey.wire.Since;
+
 /**
  * What has become of the login names of one principal, one device or the era. Each number is an
  * index of the directory, or 0 for never.
@@ -13,6 +15,8 @@ package latchkey.model;
  * @param closeSaw the index that this close named
  * @param sweptAt the newest that retired the names of sign-ins too, and so at most {@code
  *     retiredAt}
+ * @param boxSweptAt the newest {@link Tenure#sweptAt} of any address that the device has taken
+ * @param outlived no sign-in with an earlier epoch has logged in since its names were retired
  */
 public record Retirement(
     String name,
@@ -22,11 +26,13 @@ public record Retirement(
     long crossedAt,
     long closedAt,
     long closeSaw,
-    long sweptAt) {
+    long sweptAt,
+    @Since(6) long boxSweptAt,
+    @Since(6) long outlived) {
   public static final Retirement NONE = none("");
 
   static Retirement none(String name) {
-    return new Retirement(name, 0, 0, 0, 0, 0, 0, 0);
+    return new Retirement(name, 0, 0, 0, 0, 0, 0, 0, 0, 0);
   }
 
   /** Whether the plain name waits for a close. */
@@ -35,24 +41,55 @@ public record Retirement(
   }
 
   Retirement retired(long index) {
-    return new Retirement(name, index, index, endedAt, crossedAt, closedAt, closeSaw, index);
+    return new Retirement(
+        name, index, index, endedAt, crossedAt, closedAt, closeSaw, index, boxSweptAt, outlived);
   }
 
   Retirement withoutStandingNames(long index) {
-    return new Retirement(name, index, index, endedAt, crossedAt, closedAt, closeSaw, sweptAt);
+    return new Retirement(
+        name, index, index, endedAt, crossedAt, closedAt, closeSaw, sweptAt, boxSweptAt, outlived);
   }
 
   Retirement withoutPlainNames(long index) {
-    return new Retirement(name, index, retaggedAt, endedAt, crossedAt, closedAt, closeSaw, sweptAt);
+    return new Retirement(
+        name,
+        index,
+        retaggedAt,
+        endedAt,
+        crossedAt,
+        closedAt,
+        closeSaw,
+        sweptAt,
+        boxSweptAt,
+        outlived);
   }
 
   Retirement retagged(long index) {
-    return new Retirement(name, retiredAt, index, endedAt, crossedAt, closedAt, closeSaw, sweptAt);
+    return new Retirement(
+        name,
+        retiredAt,
+        index,
+        endedAt,
+        crossedAt,
+        closedAt,
+        closeSaw,
+        sweptAt,
+        boxSweptAt,
+        outlived);
   }
 
   Retirement ended(long index) {
     return new Retirement(
-        name, retiredAt, retaggedAt, index, crossedAt, closedAt, closeSaw, sweptAt);
+        name,
+        retiredAt,
+        retaggedAt,
+        index,
+        crossedAt,
+        closedAt,
+        closeSaw,
+        sweptAt,
+        boxSweptAt,
+        outlived);
   }
 
   Retirement crossed(long index) {
@@ -64,11 +101,50 @@ public record Retirement(
         Math.max(index, crossedAt),
         closedAt,
         closeSaw,
-        sweptAt);
+        sweptAt,
+        boxSweptAt,
+        outlived);
+  }
+
+  Retirement withABoxSweptAt(long index) {
+    return new Retirement(
+        name,
+        retiredAt,
+        retaggedAt,
+        endedAt,
+        crossedAt,
+        closedAt,
+        closeSaw,
+        sweptAt,
+        Math.max(index, boxSweptAt),
+        outlived);
+  }
+
+  Retirement outliving(long epoch) {
+    return new Retirement(
+        name,
+        retiredAt,
+        retaggedAt,
+        endedAt,
+        crossedAt,
+        closedAt,
+        closeSaw,
+        sweptAt,
+        boxSweptAt,
+        Math.max(epoch, outlived));
   }
 
   Retirement closed(long index, long saw) {
     return new Retirement(
-        name, retiredAt, retaggedAt, endedAt, crossedAt, index, Math.max(saw, closeSaw), sweptAt);
+        name,
+        retiredAt,
+        retaggedAt,
+        endedAt,
+        crossedAt,
+        index,
+        Math.max(saw, closeSaw),
+        sweptAt,
+        boxSweptAt,
+        outlived);
   }
 }

@@ -39,9 +39,14 @@ public final class Tenures {
     return all;
   }
 
+  /** The newest mark on a record that had this box of a network for a while, or 0. */
+  public long sweptAt(Prefix box, Prefix network) {
+    return at(box, network.length()).sweptAt();
+  }
+
   /** What is noted of this prefix, and of the networks around it that are at least this long. */
   Tenure at(Prefix prefix, int shortest) {
-    var all = new Tenure(prefix, 0, 0, 0, Optional.empty());
+    var all = new Tenure(prefix, 0, 0, 0, Optional.empty(), 0);
     for (int length : lengths) {
       boolean applies = shortest <= length && length <= prefix.length();
       Tenure wider = applies ? byPrefix.get(prefix.shortenedTo(length)) : null;

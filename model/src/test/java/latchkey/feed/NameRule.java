@@ -70,7 +70,9 @@ enum NameRule {
         it.crossedAt(),
         it.closedAt(),
         it.closeSaw(),
-        Math.min(index, it.sweptAt()));
+        Math.min(index, it.sweptAt()),
+        it.boxSweptAt(),
+        it.outlived());
   }
 
   private Tenure ofAddress(Tenure it) {
@@ -79,6 +81,7 @@ enum NameRule {
         this == PORT_AT_ANOTHER_ADDRESS ? 0 : it.takenAt(),
         this == PORT_UNDER_TWO_RECORDS ? 0 : it.leftAt(),
         this == PORT_IN_TWO_REGIONS ? 0 : it.crossedAt(),
-        this == INHERITANCE_OF_A_VACANT_ADDRESS ? Optional.empty() : it.leftBy());
+        this == INHERITANCE_OF_A_VACANT_ADDRESS ? Optional.empty() : it.leftBy(),
+        it.sweptAt());
   }
 }

@@ -75,9 +75,12 @@ final class BarredNames {
     }
   }
 
-  /** A revoked shell counts on every platform, since its box may get another record. */
+  /**
+   * A revoked shell counts on every platform, since its box may get another record. One that logged
+   * in over RADIUS may ask about commands over TACACS+.
+   */
   private void addIfPlain(Line line) {
-    if (line.number() == 0 && !line.isOverRadius()) {
+    if (line.number() == 0) {
       found.add(Subject.principal(line.user()));
     }
   }

@@ -97,13 +97,17 @@ final class SessionReports {
     List.copyOf(outboxes.values()).forEach(Outbox::send);
   }
 
-  /** A device turns to another region's server when its own region, which would tell, is down. */
+  /**
+   * A device turns to another region's server when its own region, which would tell, is down. But
+   * only the home knows whether a record that names no session may be one of its own.
+   */
   private void post(Report report) {
     Layout layout = core.around.layout();
     Asker asker = report.asker();
     Layout.Shard holder = layout.holderOf(asker.device(), asker.line());
     append(outboxes.computeIfAbsent(new Route(holder, false), Outbox::new).waiting, report);
     if (asker.line().mayBeKeptAnywhere()
+        && asker.line().hasTaskIds()
         && holder.region() != layout.indexOf(core.around.self().region())) {
       copyToStandIns(report, holder);
     }

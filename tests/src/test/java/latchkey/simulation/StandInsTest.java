@@ -119,7 +119,7 @@ class StandInsTest {
   void aShellUnderThePlainNameIsListedUntilItsStopComesToItsHome(long seed) {
     var world = World.threeRegions(seed);
     var east = world.region(EAST);
-    world.region(WEST).logIn(BACKUP, JUNOS);
+    Shell older = world.region(WEST).logIn(BACKUP, JUNOS);
     world.cutOff(WEST);
     world.runFor(ofSeconds(5));
     Shell shell = world.region(CENTRAL).open(east.connectByStandIn(east.signIn(BACKUP), JUNOS));
@@ -129,10 +129,13 @@ class StandInsTest {
     assertThat(shell.name()).isEqualTo(BACKUP);
     assertThat(regionsThatList(world)).containsExactly("west", "east");
 
+    older.stop();
+    world.runFor(ofSeconds(2));
+    assertThat(regionsThatList(world)).as("the stop names neither").containsExactly("west", "east");
+
     shell.stopAt(world.region(WEST).server()).await();
     world.runFor(ofSeconds(2));
-
-    assertThat(regionsThatList(world)).containsExactly("west");
+    assertThat(regionsThatList(world)).isEmpty();
   }
 
   private static List<String> regionsThatList(World world) {

@@ -18,8 +18,8 @@ final class Accounting {
 
   private Accounting() {}
 
-  /** {@code index} is the shard's mark index. */
-  static LineLog after(LineLog log, SessionRecord record, long index) {
+  /** {@code stranger} is the row for a session that no login explains. */
+  static LineLog after(LineLog log, SessionRecord record, Row stranger) {
     if (record.kind() == SessionRecord.Kind.USE) {
       return used(log);
     }
@@ -28,7 +28,7 @@ final class Accounting {
     }
     LineLog heard = log.with(log.rows(), log.sessions().hearing(record));
     return record.kind() == SessionRecord.Kind.START
-        ? started(heard, record, index)
+        ? started(heard, record, stranger)
         : stopped(heard, record);
   }
 
@@ -39,15 +39,15 @@ final class Accounting {
     return log.with(counting(allListed(log), log.rows().size() - 1, 1), log.sessions());
   }
 
-  private static LineLog started(LineLog log, SessionRecord start, long index) {
+  private static LineLog started(LineLog log, SessionRecord start, Row stranger) {
     Sessions overtaken = log.sessions().overtaken(start, log.newest(Row.Terms::atMs));
     return overtaken != null
         ? log.with(log.rows(), overtaken)
-        : log.with(rowsAfterAStart(log, start, index), log.sessions().starting(start.task()));
+        : log.with(rowsAfterAStart(log, start, stranger), log.sessions().starting(start.task()));
   }
 
   /** A start that no login awaits is a further session, which may be any login's. */
-  private static List<Row> rowsAfterAStart(LineLog log, SessionRecord start, long index) {
+  private static List<Row> rowsAfterAStart(LineLog log, SessionRecord start, Row stranger) {
     String task = start.task();
     List<Row> rows = log.rows();
     int waiting = placeAwaiting(log, task);
@@ -76,7 +76,7 @@ final class Accounting {
     }
     int at = own != Lists.NOWHERE ? own : Lists.indexOf(rows, row -> !row.isNamed());
     if (at == Lists.NOWHERE) {
-      return Stream.concat(Stream.of(Row.unnamed(0, index, Row.Past.NONE)), rows.stream()).toList();
+      return Stream.concat(Stream.of(stranger), rows.stream()).toList();
     }
     return Lists.replacing(rows, at, rows.get(at).asListed());
   }

@@ -9,16 +9,16 @@ import latchkey.model.Marks;
 import latchkey.model.Minted;
 import latchkey.model.RadiusSession;
 import latchkey.model.Refusal;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one view of the directory makes of a shard's entries. Nothing is written down when a mark
  * arrives, so a mark costs a shard no more than it costs its mirror.
  *
- * @param doubts how often the shard has found that it may have missed logins
  * @param lostTheUpgrade its state is from before the upgrade, which judged a later one
  */
-public record Judge(View view, long nowMs, long doubts, boolean lostTheUpgrade) {
+public record Judge(View view, long nowMs, Doubts doubts, boolean lostTheUpgrade) {
   /** Whether commands may run on a line: if there is no refusal, until that time. */
   public record Verdict(@Nullable Refusal refusal, long untilMs) {
     static final Verdict NO_LOGIN = new Verdict(Refusal.NO_LOGIN, 0);
@@ -40,12 +40,50 @@ public record Judge(View view, long nowMs, long doubts, boolean lostTheUpgrade) 
         refusal = refusal == null || refusal == own ? own : Refusal.BARRED;
       }
     }
+    if (log.line().kind() == LineKind.OWN_PORT && refusal == null) {
+      untilMs = Math.min(untilMs, endOfItsShell(log));
+    }
     if (untilMs <= nowMs) {
       return refusal == null ? Verdict.NO_LOGIN : new Verdict(refusal, 0);
     }
     return refusal != null && log.line().kind() == LineKind.OWN_PORT
         ? new Verdict(Refusal.BARRED, 0)
         : new Verdict(null, untilMs);
+  }
+
+  /**
+   * A port's one shell is its newest login's, unless that was a late copy of a request. So the
+   * logout of an older login ends it too, until a record shows that the port has changed hands.
+   */
+  private long endOfItsShell(LineLog log) {
+    if (log.rows().size() < 2 || !Feature.FINAL_ENDINGS.isOnAt(view.level())) {
+      return Long.MAX_VALUE;
+    }
+    Row newest = log.rows().getLast();
+    for (Row row : log.rows().reversed()) {
+      if (row.isNamed() && (row.listed() || row.equals(newest)) && fate(log, row) == Fate.ENDED) {
+        return 0;
+      }
+      if (row.listed() && row.unstarted() == 0) {
+        break;
+      }
+    }
+    return newest.terms().untilMs();
+  }
+
+  /**
+   * Whether another home took this login after all of ours, and it has been logged out or closed.
+   */
+  boolean endedAfter(LineLog ours, LineLog theirs, Row row) {
+    return Feature.FINAL_ENDINGS.isOnAt(view.level())
+        && row.terms().atMs() > ours.newest(Row.Terms::atMs)
+        && !fate(theirs, row).isDead();
+  }
+
+  /** Whether a login that has taken the port unseen may have been revoked. */
+  private boolean isInDoubt(LineLog log) {
+    long since = doubts.about(log);
+    return since != Long.MAX_VALUE && retiredAt(log.line()) > since;
   }
 
   public Fate fate(LineLog log, Row row) {
@@ -56,8 +94,7 @@ public record Judge(View view, long nowMs, long doubts, boolean lostTheUpgrade) 
     Line line = log.line();
     Fate fate =
         row.isNamed()
-            ? view.names()
-                .fate(row.tokenOn(line), line, row.terms().index(), log.sureIn() != doubts)
+            ? view.names().fate(row.tokenOn(line), line, row.terms().index(), isInDoubt(log))
             : Fate.ENDED;
     if (past == Row.Past.BARRED && !fate.isDead()) {
       return Fate.RETIRED;
@@ -177,7 +214,8 @@ public record Judge(View view, long nowMs, long doubts, boolean lostTheUpgrade) 
    */
   public boolean hitsItsBox(Line line, long index) {
     Line present = view.estate().underItsPresentRecord(line);
-    return (!present.equals(line)
+    return view.names().boxSweptAt(line) > index
+        || (!present.equals(line)
             && view.retirements().ofDevice(present.device()).sweptAt() > index)
         || (line.kind() == LineKind.UNASKED
             && view.estate().devices().get(present.device()) == null);

@@ -6,11 +6,13 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.RadiusSession;
 import latchkey.store.tables.Lists;
+import latchkey.wire.Since;
 
 /**
  * The logins of one line, and its sessions.
@@ -20,9 +22,16 @@ import latchkey.store.tables.Lists;
  *     #IN_DOUBT}
  * @param closeSaw what the newest close that was applied to it had seen
  * @param rows oldest first
+ * @param doubtedAt the index at which a login on another line may first have taken this port, or 0
  */
 public record LineLog(
-    Line line, boolean advised, long sureIn, long closeSaw, List<Row> rows, Sessions sessions)
+    Line line,
+    boolean advised,
+    long sureIn,
+    long closeSaw,
+    List<Row> rows,
+    Sessions sessions,
+    @Since(6) long doubtedAt)
     implements Entry {
   public static final long IN_DOUBT = -1;
 
@@ -88,7 +97,9 @@ public record LineLog(
    */
   LineLog leftBeside(long mint, long doubts) {
     List<Row> left = Lists.keeping(rows, row -> mint <= row.terms().lastMint());
-    return left.isEmpty() ? with(left, sessions.allEnded()).asSureIn(doubts) : with(left, sessions);
+    return left.isEmpty()
+        ? with(left, sessions.allEnded()).asSureIn(doubts).asDoubtedAt(0)
+        : with(left, sessions);
   }
 
   /** {@code live} tells the rows that give rights. */
@@ -118,7 +129,9 @@ public record LineLog(
             older.rows,
             row ->
                 !rows.contains(row)
-                    && (line.kind() != LineKind.OWN_PORT || judge.isLive(older, row)));
+                    && (line.kind() != LineKind.OWN_PORT
+                        || judge.isLive(older, row)
+                        || judge.endedAfter(this, older, row)));
     if (kept.isEmpty()) {
       return this;
     }
@@ -156,16 +169,29 @@ public record LineLog(
         sessions);
   }
 
+  /** After a stop that may be of a shell which this line never had. */
+  LineLog settingAsideWhatStoppedSince(LineLog before) {
+    return with(
+        IntStream.range(0, rows.size())
+            .mapToObj(at -> rows.get(at).withSetAside(before.rows.get(at).mayBeOpen()))
+            .toList(),
+        sessions);
+  }
+
   LineLog with(List<Row> changedRows, Sessions changedSessions) {
-    return new LineLog(line, advised, sureIn, closeSaw, changedRows, changedSessions);
+    return new LineLog(line, advised, sureIn, closeSaw, changedRows, changedSessions, doubtedAt);
   }
 
   LineLog asSureIn(long doubts) {
-    return new LineLog(line, advised, doubts, closeSaw, rows, sessions);
+    return new LineLog(line, advised, doubts, closeSaw, rows, sessions, doubtedAt);
   }
 
   LineLog pastTheClose(long saw) {
-    return new LineLog(line, advised, sureIn, saw, rows, sessions);
+    return new LineLog(line, advised, sureIn, saw, rows, sessions, doubtedAt);
+  }
+
+  LineLog asDoubtedAt(long index) {
+    return new LineLog(line, advised, sureIn, closeSaw, rows, sessions, index);
   }
 
   /**

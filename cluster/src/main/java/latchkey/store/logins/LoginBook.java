@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import latchkey.feed.Mirror;
@@ -17,6 +18,7 @@ import latchkey.model.Lineage;
 import latchkey.model.Minted;
 import latchkey.model.Prefix;
 import latchkey.store.tables.Lists;
+import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +27,9 @@ public final class LoginBook {
   private final Mirror mirror;
   private final EntryTable table = new EntryTable();
 
-  /** How often the shard has found that it may have missed logins. */
-  private long doubts;
+  private final Doubts doubts = new Doubts();
 
-  /** Its newest mint when it last did. */
+  /** Its newest mint at the last of those. */
   private long doubtedMint;
 
   private boolean lostTheUpgrade;
@@ -84,7 +85,7 @@ public final class LoginBook {
       return true;
     }
     Judge atAnyTime = judge(0);
-    LineLog left = logOf(line, atAnyTime).leftBeside(mint, doubts);
+    LineLog left = logOf(line, atAnyTime).leftBeside(mint, doubts.count());
     return left.rows().stream().noneMatch(row -> atAnyTime.fate(left, row).isDead());
   }
 
@@ -95,7 +96,7 @@ public final class LoginBook {
     LineLog log = logOf(line, judge);
     long index = mirror.index();
     if (line.kind() == LineKind.OWN_PORT) {
-      log = log.leftBeside(opening.mint(), doubts);
+      log = log.leftBeside(opening.mint(), doubts.count());
       if (mayBeBesideAnUnseenLogin(line, opening.mint())) {
         log = log.asSureIn(LineLog.IN_DOUBT);
         index = opening.token().mintIndex();
@@ -119,12 +120,37 @@ public final class LoginBook {
     if (log.rows().isEmpty() && !mayHaveLoggedIn(record.line().user())) {
       return false;
     }
-    LineLog after = Accounting.after(log, record.heardBy(nowMs), mirror.index());
+    LineLog after = Accounting.after(log, record.heardBy(nowMs), stranger(record.line()));
+    boolean mayBeAnothers = isAnybodysStop(record);
+    if (mayBeAnothers && mirror.view().names().hadAnotherHome(record.line())) {
+      after = after.settingAsideWhatStoppedSince(log);
+    }
     int expected = log.open() - (record.kind() == SessionRecord.Kind.STOP ? 1 : 0);
     boolean unexplained =
-        record.line().mayBeKeptAnywhere() && (after.open() > expected || log.sureIn() != doubts);
-    keep(unexplained ? after.asSureIn(after.open() > 0 ? LineLog.IN_DOUBT : doubts) : after, nowMs);
-    return unexplained;
+        record.line().mayBeKeptAnywhere()
+            && (after.open() > expected || log.sureIn() != doubts.count());
+    keep(
+        unexplained ? after.asSureIn(after.open() > 0 ? LineLog.IN_DOUBT : doubts.count()) : after,
+        nowMs);
+    // Such a stop may be that of a login here, and must then take none of a stand-in's off the
+    // list.
+    return unexplained
+        && !(mayBeAnothers && after.rows().stream().anyMatch(row -> row.isNamed() && row.listed()));
+  }
+
+  /** Whether it names no session, and so may be that of a shell which another shard lists. */
+  private boolean isAnybodysStop(SessionRecord record) {
+    return record.kind() == SessionRecord.Kind.STOP
+        && !record.line().hasTaskIds()
+        && Feature.SHELLS_OF_OTHER_HOMES.isOnAt(mirror.level());
+  }
+
+  /** The row for a session that no login explains. An upstream's was let in just now. */
+  private Row stranger(Line line) {
+    View view = mirror.view();
+    boolean relayed =
+        Feature.SHELLS_OF_OTHER_HOMES.isOnAt(view.level()) && view.names().isLeftToAnUpstream(line);
+    return Row.unnamed(relayed ? view.index() : 0, view.index(), Row.Past.NONE);
   }
 
   /** Takes over logins that were kept in another form. Their ports are in doubt. */
@@ -168,8 +194,20 @@ public final class LoginBook {
 
   /** A login that this shard does not know of may have taken any port. */
   public void doubtEveryPort(long newestMint) {
-    doubts++;
+    doubts.add();
     doubtedMint = newestMint;
+  }
+
+  /** Call it before each entry of the log. */
+  public void advance(long nowMs) {
+    if (Feature.DATED_DOUBTS.isOnAt(mirror.level())) {
+      doubts.advance(nowMs, mirror.index());
+    }
+  }
+
+  /** The logins that it has lost may be from any time since this index. */
+  public void lostLoginsSince(long index) {
+    doubts.reachBackTo(index);
   }
 
   /** The shard has gone back to a state that it had at this index. */
@@ -194,7 +232,7 @@ public final class LoginBook {
   public void receive(Entry entry, boolean inDoubt, long nowMs) {
     keep(
         entry instanceof LineLog log && log.sureIn() != LineLog.IN_DOUBT
-            ? log.asSureIn(inDoubt ? LineLog.IN_DOUBT : doubts)
+            ? log.asSureIn(inDoubt ? LineLog.IN_DOUBT : doubts.count())
             : entry,
         nowMs);
   }
@@ -209,7 +247,7 @@ public final class LoginBook {
     if (own instanceof LineLog ours && entry instanceof LineLog theirs) {
       LineLog both =
           isNewer ? theirs.besideOlder(ours, judge(nowMs)) : ours.besideOlder(theirs, judge(nowMs));
-      receive(both, isNewer ? inDoubt : ours.sureIn() != doubts, nowMs);
+      receive(both, isNewer ? inDoubt : ours.sureIn() != doubts.count(), nowMs);
     } else if (own != null && entry instanceof Note theirs) {
       if (!judge(nowMs).isClosed(theirs)) {
         note(theirs.line(), theirs.sinceIndex(), theirs.revoked(), nowMs);
@@ -227,15 +265,20 @@ public final class LoginBook {
 
   public FrozenPart freeze() {
     return FrozenPart.all(
-        FrozenPart.ofLongs(doubts, doubtedMint, lostTheUpgrade ? 1 : 0), table.freeze());
+        FrozenPart.ofLongs(doubts.count(), doubtedMint, lostTheUpgrade ? 1 : 0),
+        table.freeze(),
+        doubts.freezeDates().onlyWith(Feature.DATED_DOUBTS));
   }
 
   /** Into a new one. */
   public void restore(DataInputStream in) throws IOException {
-    doubts = in.readLong();
+    doubts.restoreCount(in);
     doubtedMint = in.readLong();
     lostTheUpgrade = in.readLong() != 0;
     table.restore(in);
+    if (Feature.DATED_DOUBTS.isOnAt(mirror.level())) {
+      doubts.restoreDates(in);
+    }
   }
 
   void keep(Entry entry, long nowMs) {
@@ -266,7 +309,34 @@ public final class LoginBook {
     return log != null
         ? judge.afterCloses(log)
         : new LineLog(
-            line, isAdvised(line), doubts, judge.closeSaw(line), List.of(), Sessions.NONE);
+            line,
+            isAdvised(line),
+            doubts.count(),
+            judge.closeSaw(line),
+            List.of(),
+            Sessions.NONE,
+            0);
+  }
+
+  /** This line, or else its user's on its device that was listed with this fingerprint. */
+  public Optional<Line> find(Line line, long fingerprint) {
+    return table.get(LineLog.class, kept(line)) != null
+        ? Optional.of(line)
+        : table.linesOf(line.device(), line.user(), line.isOverRadius()).stream()
+            .filter(
+                it ->
+                    it.fingerprint() == fingerprint
+                        && it.line().number() == line.number()
+                        && it.line().kind() != line.kind())
+            .map(LineLog::line)
+            .findFirst();
+  }
+
+  public boolean hasNotesOf(Line line) {
+    return Stream.of(false, true)
+        .anyMatch(
+            unasked ->
+                table.get(Note.class, Note.lineOf(line.device(), line.user(), unasked)) != null);
   }
 
   /** The line under which the logins of this one are kept. */
@@ -301,7 +371,7 @@ public final class LoginBook {
                     lostTheUpgrade && row.terms().past() != Row.Past.NONE ? row.asExpired() : row)
             .toList();
     return log.with(rows, log.sessions())
-        .asSureIn(log.sureIn() == doubts ? doubts : LineLog.IN_DOUBT);
+        .asSureIn(log.sureIn() == doubts.count() ? doubts.count() : LineLog.IN_DOUBT);
   }
 
   /** A device sends records for its own local accounts too. */
@@ -335,10 +405,16 @@ public final class LoginBook {
       Line other = log.line();
       boolean samePort =
           line.isOverRadius() || (!other.equals(line) && other.onBox("").equals(line.onBox("")));
-      if (samePort && log.sureIn() == doubts && mayShareABox(line, other)) {
-        keep(log.asSureIn(LineLog.IN_DOUBT), nowMs);
+      if (samePort && doubts.about(log) == Long.MAX_VALUE && mayShareABox(line, other)) {
+        keep(doubted(log), nowMs);
       }
     }
+  }
+
+  private LineLog doubted(LineLog log) {
+    return Feature.DATED_DOUBTS.isOnAt(mirror.level())
+        ? log.asDoubtedAt(mirror.index())
+        : log.asSureIn(LineLog.IN_DOUBT);
   }
 
   private static boolean mayShareABox(Line one, Line other) {

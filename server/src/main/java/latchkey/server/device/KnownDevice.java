@@ -18,6 +18,7 @@ import latchkey.server.Intake;
 import latchkey.server.Logins;
 import latchkey.server.metrics.RequestMetrics;
 import latchkey.store.Redemption;
+import latchkey.wire.Feature;
 
 /** A device as one version of the inventory has it, and what both protocols do alike for it. */
 abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
@@ -143,9 +144,11 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
                     activity.attributes()));
     Logins logins = broker.logins();
     return switch (activity.kind()) {
-      // An upstream's shell is no login here, and a mark must not bar its line.
+      // An upstream's shell is no login here, and an older shard would list it as revoked.
       case START ->
-          device.hasAnUpstream() && asker.line().number() == 0
+          device.hasAnUpstream()
+                  && asker.line().number() == 0
+                  && !Feature.SHELLS_OF_OTHER_HOMES.isOnAt(broker.view().level())
               ? kept
               : allOf(
                   kept, shellRecords.ask(() -> logins.shellStarted(asker, activity.shellRecord())));
