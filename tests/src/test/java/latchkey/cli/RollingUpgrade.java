@@ -1,6 +1,5 @@
 package latchkey.cli;
 
-import latchkey.wire.Feature;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,6 +24,7 @@ import latchkey.lab.Lab;
 import latchkey.lab.Reinstalled;
 import latchkey.lab.demo.TestFleet;
 import latchkey.runtime.Patience;
+import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -145,8 +145,7 @@ abstract class RollingUpgrade {
     assertThat(refusedUpgrade()).contains("east-directory supports only level " + earlier.level());
     restart(memberTurns(), newer);
     assertThat(operator.run("upgrade", "--lab", dir))
-        .contains(
-            "Feature level %d is committed.".formatted(Level.NEWEST))
+        .contains("Feature level %d is committed.".formatted(Level.NEWEST))
         .satisfies(this::namesWhatTheCommitRetires);
     assertThat(operator.run("status", "--lab", dir))
         .contains("Feature level %d.\n".formatted(Level.NEWEST));

@@ -113,9 +113,10 @@ class OneEraTwiceTest {
     assertThat(west.logIn(DEPLOY, SWITCH).run("show version")).isEqualTo(PERMITTED);
   }
 
-  @InWorlds
-  void theUpgradeOfARestoredDirectoryEndsNoSignIn(long seed) {
-    beginBeforeTheUpgrade(seed);
+  @ParameterizedTest
+  @CsvSource({"1, 4", "2, 4", "3, 4", "4, 4", "1, 5", "2, 5"})
+  void theUpgradeOfARestoredDirectoryEndsNoSignIn(long seed, int from) {
+    beginAt(from, seed);
     Client west = world.region(WEST);
     loseAll(Region.ALL, Way.RESTORE);
     var signedIn = west.signIn(DEPLOY);
@@ -168,8 +169,12 @@ class OneEraTwiceTest {
   }
 
   private void beginBeforeTheUpgrade(long seed) {
+    beginAt(Feature.LOGIN_NAMES.level() - 1, seed);
+  }
+
+  private void beginAt(int level, long seed) {
     world = new World(new Scheduler(seed), Settings.parse(Map.of()), new Tally());
-    world.foundAt(Feature.LOGIN_NAMES.level() - 1);
+    world.foundAt(level);
     world.boot();
     world.runFor(ofSeconds(10));
     backUp();

@@ -14,6 +14,9 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Prefix;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Listing;
@@ -160,6 +163,34 @@ class PausedServerTest {
     world.cutOff(EAST);
 
     assertThat(shell.runAt(world.region(WEST).server(), "reload").await()).isEqualTo(RULE);
+  }
+
+  @InWorlds
+  void aServerThatNeverHadALeaseTrustsNoDeviceToTakeAnError(long seed) {
+    var world = World.threeRegions(seed);
+    Client west = world.region(WEST);
+    var strict =
+        new Device(
+            "strict",
+            Prefix.parse("192.0.2.77"),
+            ROUTER.platform(),
+            ROUTER.region(),
+            List.of(),
+            ROUTER.sealedSecrets(),
+            true,
+            0,
+            true);
+    assertThat(west.apply(new Edit.PutDevice(strict))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(120));
+    assertThat(west.server().broker().authorizer().hasNoFallback(strict)).isTrue();
+
+    west.server().kill();
+    west.server().machine().setUnplugged(true);
+    west.server().start();
+    world.runFor(ofSeconds(40));
+
+    assertThat(west.server().view().estate().devices().get("strict")).isEqualTo(strict);
+    assertThat(west.server().broker().authorizer().hasNoFallback(strict)).isFalse();
   }
 
   private static void pauseAfter(int steps, Client client, long pauseMs) {

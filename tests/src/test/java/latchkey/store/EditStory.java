@@ -74,7 +74,10 @@ final class EditStory {
   /** Throws an {@link AssertionError} at the first wrong answer. */
   static void play(int level, InventoryEdit first, List<InventoryEdit> edits, Fault fault) {
     var story = new EditStory();
-    story.found(fault.kind() == Fault.Kind.UPGRADE ? level - 1 : level, first, edits.size());
+    story.found(
+        fault.kind() == Fault.Kind.UPGRADE ? Math.min(level - 1, Shard.COUNTING) : level,
+        first,
+        edits.size());
     for (int at = 0; at < edits.size(); at++) {
       story.step(edits.get(at), fault, at);
     }

@@ -19,11 +19,13 @@ final class Summary {
     }
     var symptoms = figures.symptoms();
     symptoms.forEach(symptom -> lines.add(heading(symptom)));
-    var shown = new HashSet<String>();
+    var shown = new HashSet<List<String>>();
     for (var symptom : symptoms) {
-      if (!figures.passed() && shown.add(symptom.check())) {
-        lines.add("An example of " + symptom.check() + " (the report has more):");
-        symptom.examples().getFirst().forEach(line -> lines.add("  " + line));
+      for (List<String> example : symptom.examples()) {
+        if (!figures.passed() && shown.add(example)) {
+          lines.add("An example of " + symptom.check() + ":");
+          example.forEach(line -> lines.add("  " + line));
+        }
       }
     }
     lines.add(
