@@ -16,6 +16,9 @@ Its user was the second busiest job, with marks of its own, so the command did n
 
 The history of that run was not kept, so the later packet is inferred from the delay. We first suspected the forecast of stops, but that needs a second stop of 0.43 s within half a second of the pause.
 
+A drill with 13 such pauses passed on the old code, since a near shard mostly answers within 80 ms. `faults/denial-held-connection-misdates-a-good-command.py` sends the two packets at those times, for a shard that is 80 ms away.
+The old code denied the good command 3 times of 3, and the new code none. With the newer packet 1 s old, both permit it.
+
 ## The fix
 
 An older packet in one read now counts from the start of the stop. [K106](k106-an-owed-denial-comes-late.md) has the rule, and the same misdating made owed denials late.

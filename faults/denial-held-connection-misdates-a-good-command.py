@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""A good command waits through a server's pause of 4 s, on a connection that then gets a newer packet. The woken server must not
+deny the command because that packet is nearly 3 s old (P11). Its user has an old mark, and its shard is a round trip away."""
+
+import os
+import signal
+import time
+
+from shells import Shell, check, mark, need, run
+from traffic import Tac, p_author, pid, words
+
+
+def scenario(lab):
+    west, east, job = lab.server(0), lab.server(2), next(lab.jobs())
+    box = lab.device(2, "ios")
+    mark(lab, east, "revoke", token=Shell(lab, east, job, box, port="tty9").id)
+
+    def trial(port, newer_packet_at_s):
+        shell = Shell(lab, east, job, box, port=port)
+        link, command = Tac(west, box), p_author(shell.user, words("show version"), port)
+        os.kill(pid(lab, west["id"]), signal.SIGSTOP)
+        try:
+            for wait_s in (0.35, newer_packet_at_s - 0.35):
+                time.sleep(wait_s)
+                link.sock.sendall(link.pack([command]))
+                command = p_author(shell.user, ["service=ppp"], port)
+            time.sleep(4 - newer_packet_at_s)
+        finally:
+            os.kill(pid(lab, west["id"]), signal.SIGCONT)
+        need("the newer request is refused at once", link.read(), "FAIL")
+        answer = link.read()
+        link.close()
+        time.sleep(2)
+        return answer
+
+    need("control: the newer packet is 1 s old", trial("tty0", 3), "PASS")
+    for port in ("tty1", "tty2", "tty3"):
+        check("the newer packet is 2.84 s old", trial(port, 1.16), "PASS")
+
+
+run(scenario, "--servers", "1", "--wan-rtt", "80ms")
