@@ -7,6 +7,8 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -147,16 +149,17 @@ public final class Responder {
 
   /**
    * An unsigned login proves no key, and is owed a reply all the same (RFC 2865 §4.1). Under a
-   * wrong key its password is noise.
+   * wrong key its password is noise, which seldom looks typed for more than a few bytes.
    */
   private static Secret likeliest(List<Secret> secrets, Packet request) {
-    for (Secret secret : secrets) {
-      String password = secret.password(request);
-      if (password != null && looksTyped(password)) {
-        return secret;
-      }
-    }
-    return secrets.getFirst();
+    return secrets.size() == 1
+        ? secrets.getFirst()
+        : Collections.max(
+            secrets, Comparator.comparingInt(it -> typedLength(it.password(request))));
+  }
+
+  private static int typedLength(@Nullable String password) {
+    return password != null && looksTyped(password) ? password.length() : -1;
   }
 
   private static boolean looksTyped(String password) {

@@ -53,6 +53,18 @@ class ResponderTest {
   }
 
   @Test
+  void inARotationEveryUnsignedLoginIsReadUnderItsOwnSecret() throws Exception {
+    device.strict = false;
+    var random = new Random(1);
+    for (int i = 0; i < 2000; i++) {
+      var authenticator = new byte[RANDOM.length];
+      random.nextBytes(authenticator);
+      ask(DEVICE, unsigned(secret.accessRequest(1, authenticator, "the password", List.of())));
+    }
+    assertThat(device.passwords).hasSize(2000).containsOnly("the password");
+  }
+
+  @Test
   void anUnsignedLoginWhosePasswordIsNoTextIsRejected() throws Exception {
     device.strict = false;
     var preferred = new Secret(FakeDevice.NEW_KEY);
