@@ -15,12 +15,23 @@ import latchkey.wire.Since;
  *
  * @param bars at the first feature level, some lines whose bar has outlived all their logins
  * @param unnamed shells whose logins are no longer known
+ * @param lacksAStep a drain or a growth has sent lines to this shard that have not arrived
  */
 public record LoginPage(
     List<Listed> logins,
     List<Line> bars,
     long next,
-    @Since(2) List<ShellListing.UnnamedRow> unnamed) {
+    @Since(2) List<ShellListing.UnnamedRow> unnamed,
+    @Since(6) boolean lacksAStep) {
+  public LoginPage(
+      List<Listed> logins, List<Line> bars, long next, List<ShellListing.UnnamedRow> unnamed) {
+    this(logins, bars, next, unnamed, false);
+  }
+
+  LoginPage lackingAStep() {
+    return new LoginPage(logins, bars, next, unnamed, true);
+  }
+
   /**
    * A login, and why commands are denied on its line if they are.
    *
@@ -60,7 +71,8 @@ public record LoginPage(
         logins.stream().filter(it -> wanted.test(it.login().line())).toList(),
         bars,
         next,
-        unnamed.stream().filter(it -> wanted.test(it.line())).toList());
+        unnamed.stream().filter(it -> wanted.test(it.line())).toList(),
+        lacksAStep);
   }
 
   /** With only the logins that are known to be of sign-ins from this index on. */

@@ -22,6 +22,7 @@ import latchkey.wire.Since;
  * @param hasNote whether the witness has a {@link ServerNote} of the follower's
  * @param entryMs the time of the witness's newest committed entry
  * @param ahead the witness's notices that the follower lacks. The lease rests on these too
+ * @param closedAtMs changes whenever an admin closes a line of the region
  */
 public record Renewal(
     long markIndex,
@@ -36,4 +37,5 @@ public record Renewal(
     @Since(5) long oldestDepositMs,
     @Since(5) boolean hasNote,
     @Since(5) long entryMs,
-    @Since(5) Optional<Page.Ahead> ahead) {}
+    @Since(5) Optional<Page.Ahead> ahead,
+    @Since(6) long closedAtMs) {}

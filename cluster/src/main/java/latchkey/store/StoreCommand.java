@@ -33,6 +33,7 @@ public sealed interface StoreCommand {
     default String device() {
       return switch (this) {
         case Mint mint -> mint.device();
+        case NoteClose note -> note.device();
         case Restart restart -> restart.device();
         case Redeem redeem -> redeem.line().device();
         case Inspect inspect -> inspect.line().device();
@@ -323,4 +324,11 @@ public sealed interface StoreCommand {
   /** Adds to what has moved here in a step of the drain with this id. Gives {@link Done}. */
   @Since(5)
   record Arrive(long drain, Parcel parcel) implements StoreCommand {}
+
+  /**
+   * A line of this witness's region is being closed, which its servers may have cached. Gives
+   * {@link Done}.
+   */
+  @Since(6)
+  record NoteClose(String device) implements FromServer {}
 }

@@ -60,6 +60,9 @@ final class StoreState implements StateMachine<StoreCommand> {
   /** A follower of this witness had this index before the witness did. */
   private long owedIndex;
 
+  /** When a line of this witness's region was last closed, or 0. */
+  private long closedAtMs;
+
   /** For the only shard of a region, whose devices {@code inRegion} names. */
   StoreState(Predicate<Place> inRegion) {
     this(
@@ -149,16 +152,20 @@ final class StoreState implements StateMachine<StoreCommand> {
 
   /**
    * As of the last entry, whose time no later one is before. Lines that are on their way between
-   * two shards are in neither's listing, so the asker must know of them, and wait.
+   * two shards are in neither's listing, so the asker must know of them, and is told if they are
+   * late.
    */
   LoginPage page(StoreRequest.ListLogins request) {
-    if (transfers.isDue()
+    boolean due =
+        !request.query().toDisconnect()
+            && (transfers.isDue() || drains.isDueAt(request.markIndex()));
+    if ((due && !Feature.SHELLS_OF_OTHER_HOMES.isOnAt(level()))
         || transfers.hasSentSince(request.markIndex())
-        || drains.isDueAt(request.markIndex())
         || drains.hasSentSince(request.markIndex())) {
       throw Home.outdated();
     }
-    return lines.page(request, nowMs);
+    LoginPage page = lines.page(request, nowMs);
+    return due ? page.lackingAStep() : page;
   }
 
   /** When the newest confirmed round was sent, in the group's time; 0 or less if there is none. */
@@ -194,6 +201,7 @@ final class StoreState implements StateMachine<StoreCommand> {
           done(() -> drains.receive(drain, parcel, outages.restartedAtMs(), nowMs));
       case StoreCommand.SenderLost(Loss loss) -> done(() -> transfers.allowFor(loss, nowMs));
 
+      case StoreCommand.NoteClose _ -> done(() -> closedAtMs = Math.max(nowMs, closedAtMs + 1));
       case StoreCommand.Settle settle -> deposits.settle(settle, nowMs);
       case StoreCommand.FromServer _, StoreCommand.Inherit _, StoreCommand.Account _ ->
           lines.apply(command, tokens.newestMint(), nowMs);
@@ -222,7 +230,7 @@ final class StoreState implements StateMachine<StoreCommand> {
   /** A redemption goes by its token, whichever device has sent it. */
   private void requireHere(StoreCommand command) {
     switch (command) {
-      case StoreCommand.Redeem _ -> {}
+      case StoreCommand.Redeem _, StoreCommand.NoteClose _ -> {}
       case StoreCommand.Close close
           when transfers.isElsewhere(close.device())
               || drains.mayHaveTaken(close.line())
@@ -306,6 +314,10 @@ final class StoreState implements StateMachine<StoreCommand> {
         && confirmedAtMs < outages.restartedAtMs();
   }
 
+  long closedAtMs() {
+    return closedAtMs;
+  }
+
   long owedIndex() {
     return owedIndex;
   }
@@ -380,6 +392,7 @@ final class StoreState implements StateMachine<StoreCommand> {
         drains.freeze().onlyWith(Feature.DRAINS),
         mirror.freezeOutlook().onlyWith(Feature.MARKS_AHEAD),
         FrozenPart.ofLongs(wholeAtMs).onlyWith(Feature.NOTICES_EVERYWHERE),
+        FrozenPart.ofLongs(closedAtMs).onlyWith(Feature.FINAL_ENDINGS),
         FrozenPart.ofLongs(fencedAt, fencedAbroadAt, owedIndex).onlyWith(Feature.LOGIN_NAMES));
   }
 
@@ -403,6 +416,7 @@ final class StoreState implements StateMachine<StoreCommand> {
       mirror.restoreOutlook(in);
     }
     wholeAtMs = Feature.NOTICES_EVERYWHERE.isOnAt(version - 1) ? in.readLong() : 0;
+    closedAtMs = Feature.FINAL_ENDINGS.isOnAt(version - 1) ? in.readLong() : 0;
     fencedAt = Feature.LOGIN_NAMES.isOnAt(version - 1) ? in.readLong() : 0;
     fencedAbroadAt = Feature.LOGIN_NAMES.isOnAt(version - 1) ? in.readLong() : 0;
     owedIndex = Feature.LOGIN_NAMES.isOnAt(version - 1) ? in.readLong() : 0;

@@ -147,7 +147,8 @@ final class Witness {
                     state.outages.lastEntryMs(),
                     lacksNotices(caller, poll)
                         ? Optional.of(state.mirror.outlook().after(poll.known()))
-                        : Optional.empty()));
+                        : Optional.empty(),
+                    state.closedAtMs()));
   }
 
   /**

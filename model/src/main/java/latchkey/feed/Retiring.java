@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.partitioningBy;
 
 import java.util.List;
 import java.util.Map;
+import latchkey.model.BoxLocks;
 import latchkey.model.Mark;
 import latchkey.model.Retirements;
 import latchkey.model.Salt;
@@ -16,6 +17,14 @@ final class Retiring {
 
   /** Those of the view that this step leads to. */
   static Retirements after(View before, Delta delta, View.Step step) {
+    View after = step.view();
+    Retirements next = ofNames(before, delta, step);
+    return Feature.DATED_DOUBTS.isOnAt(after.level()) && !step.marks().isEmpty()
+        ? next.outliving(Mark.revokedBy(step.marks()), after.index(), after.marks().horizon())
+        : next;
+  }
+
+  private static Retirements ofNames(View before, Delta delta, View.Step step) {
     Retirements old = before.retirements();
     View after = step.view();
     long index = after.index();
@@ -54,6 +63,7 @@ final class Retiring {
         .retirements()
         .following(
             before.estate(), after.estate(), step.editedDevices(), after.index(), after.level())
+        .retiring(BoxLocks.heirs(before.marks(), after.marks()), after.index())
         .ending(isADevice.getOrDefault(true, List.of()), after.index())
         .retiring(isADevice.getOrDefault(false, List.of()), after.index());
   }

@@ -16,6 +16,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Each address is judged by the state before the change alone, so their order does not matter.
  */
 final class AddressChange {
+  /** An address goes to the heir from another record, which gave it up at {@code leftAt}. */
+  record Passing(Prefix address, String giver, Device heir, long leftAt) {
+    boolean isAllOf(Device record) {
+      return heir.equals(record) && address.equals(record.prefix());
+    }
+  }
+
   private final Retirements old;
   private final Estate before;
   private final Estate after;
@@ -24,6 +31,7 @@ final class AddressChange {
   private final boolean keepsMarks;
   private final Table<String, Retirement>.Editor devices;
   private final List<Tenure> tenures = new ArrayList<>();
+  private final List<Passing> passings = new ArrayList<>();
   private final Set<Prefix> addresses = new HashSet<>();
 
   AddressChange(Retirements old, Estate before, Estate after, long index, int level) {
@@ -76,6 +84,10 @@ final class AddressChange {
     return devices.done();
   }
 
+  List<Passing> passings() {
+    return passings;
+  }
+
   Tenures tenures() {
     return old.tenures().with(tenures);
   }
@@ -110,6 +122,13 @@ final class AddressChange {
     Optional<Retirement> ofAnother =
         giver.map(Tenure.Holder::names).filter(it -> !it.name().equals(to.name()));
     ofAnother.ifPresent(it -> inherit(to, it));
+    ofAnother
+        .map(Retirement::name)
+        .filter(name -> !name.isEmpty())
+        .ifPresent(
+            name ->
+                passings.add(
+                    new Passing(address, name, to, from == null ? known.leftAt() : index)));
     long sweptInside = address.isHost() ? 0 : ofAnother.map(Retirement::boxSweptAt).orElse(0L);
     renameSignIns(to, Math.max(sweptAt, sweptInside));
     if (to.hasAnUpstream() && giver.isPresent() && (from == null || !from.hasAnUpstream())) {

@@ -1,6 +1,7 @@
 package latchkey.model;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.Collection;
@@ -108,6 +109,20 @@ public record Retirements(
             it -> it.withoutStandingNames(index),
             tenures.afterMarksOn(heirs, index))
         .retiring(subjects, index);
+  }
+
+  /**
+   * After revocations or locks of these subjects, which have ended their owners' standing shells.
+   * No sign-in from behind the horizon logs in again, nor any of a principal that was marked
+   * itself.
+   */
+  public Retirements outliving(List<Subject> subjects, long index, long horizon) {
+    Map<Boolean, List<Subject>> isAPrincipal =
+        subjects.stream()
+            .filter(it -> it.device().isEmpty())
+            .collect(partitioningBy(it -> it.kind() == Subject.Kind.PRINCIPAL));
+    return with(isAPrincipal.getOrDefault(true, List.of()), it -> it.outliving(index), tenures)
+        .with(isAPrincipal.getOrDefault(false, List.of()), it -> it.outliving(horizon), tenures);
   }
 
   public Retirements salted(Salt drawn) {

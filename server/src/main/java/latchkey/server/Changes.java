@@ -449,13 +449,18 @@ public final class Changes {
 
   /**
    * A sign-in's logins outlive it, so it may end itself however old it is. For that one mark, and
-   * for nothing else, neither its expiry nor the horizon counts against it.
+   * for nothing else, neither its expiry nor the horizon counts against it. That ends once a
+   * revocation has surely come after its last login.
    */
   private SignIn forLogout(SignIn by, List<Mark> marks) {
-    if (!endOnly(by, marks)) {
+    View view = core.view();
+    if (!endOnly(by, marks)
+        || by.epoch()
+            < Math.min(
+                view.marks().horizon(),
+                view.retirements().ofPrincipal(by.principal()).outlived())) {
       return by;
     }
-    View view = core.view();
     long epoch = Math.max(by.epoch(), view.marks().horizon());
     long salt = epoch == by.epoch() ? by.salt() : view.saltAt(epoch);
     return new SignIn(by.principal(), by.serial(), by.keySerial(), epoch, Long.MAX_VALUE, salt);

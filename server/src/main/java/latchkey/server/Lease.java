@@ -25,6 +25,8 @@ final class Lease {
   private final long ceilingMs;
   private final Gate renewals;
   private volatile @Nullable Terms terms;
+  private long closedAtMs;
+  private volatile long closeHeardAtMs = Long.MIN_VALUE;
 
   Lease(Loop loop, Settings settings) {
     this.loop = loop;
@@ -34,6 +36,10 @@ final class Lease {
 
   /** Only once the mirror holds all that the renewal names. Counts from the poll's send. */
   void renew(Renewal renewal, long sentAtMs) {
+    if (closedAtMs != renewal.closedAtMs()) {
+      closedAtMs = renewal.closedAtMs();
+      closeHeardAtMs = loop.monotonicMs();
+    }
     Terms old = terms;
     long endMs = sentAtMs + renewal.leaseMs();
     terms =
@@ -103,6 +109,11 @@ final class Lease {
   /** Until then the view may be from a replayed snapshot, of any age. */
   boolean wasEverGiven() {
     return terms != null;
+  }
+
+  /** When this server last heard that a line of its region was closed. */
+  long closeHeardAtMs() {
+    return closeHeardAtMs;
   }
 
   long leftMs() {

@@ -30,8 +30,11 @@ final class LineCache {
   /** A line in use is read this often, so that its shard lists it again after a stray stop. */
   private static final long REFRESH_MS = 15_000;
 
-  /** How long a line that was closed through another server may pass here, if its shard is up. */
+  /** How long a line that was closed through another server may pass here. */
   private static final long UNASKED_MS = 20_000;
+
+  /** For this long after a close, a yes may be from a deposed leader that lacks it. */
+  private static final long DEPOSED_MS = 5000;
 
   private static final long SWEEP_EVERY_MS = 5000;
   private static final int SWEPT_AT_A_TIME = 5000;
@@ -141,6 +144,7 @@ final class LineCache {
     Entry entry = entries.get(line);
     if (entry == null
         || core.mirror.outlook().concerns(line, core.view(), entry.known)
+        || mayBeClosed(entry, nowMs)
         || !holds(line, entry, nowMs)) {
       return null;
     }
@@ -197,6 +201,11 @@ final class LineCache {
   /** No locally locked line is ever here, so a cached command need not look for locks. */
   void forgetLocked() {
     entries.keySet().removeIf(this::isLocked);
+  }
+
+  /** Only its shard can say which line a close has ended. */
+  private boolean mayBeClosed(Entry entry, long nowMs) {
+    return entry.isOld(nowMs) && entry.askedAtMs - DEPOSED_MS <= core.lease.closeHeardAtMs();
   }
 
   private boolean holds(Line line, Entry entry, long nowMs) {

@@ -33,6 +33,7 @@ import latchkey.model.SignIn;
 import latchkey.runtime.Throttle;
 import latchkey.store.LoginPage;
 import latchkey.store.LoginQuery;
+import latchkey.store.RegionReport;
 import latchkey.store.StoreCommand;
 import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
@@ -195,9 +196,27 @@ public final class Roster {
               new StoreCommand.Close(
                   line, closing.scope(), closing.seen().orElseGet(() -> seenOn(arrival)));
           return Intent.write(core, "close_line", fields)
-              .thenCompose(_ -> close(keeperOf(closing), close));
+              .thenCompose(_ -> closeEverywhere(keeperOf(closing), close));
         },
         fields);
+  }
+
+  /**
+   * The region's servers hear of it with their leases. They are told first, in case this server
+   * dies, and again afterwards, in case the close was slow.
+   */
+  private CompletableFuture<Done> closeEverywhere(Layout.Shard shard, StoreCommand.Close close) {
+    if (!Feature.FINAL_ENDINGS.isOnAt(core.mirror.level()) || close.scope() != Scope.LINE) {
+      return close(shard, close);
+    }
+    var note = new StoreCommand.NoteClose(close.device());
+    Supplier<CompletableFuture<Done>> tell =
+        () ->
+            core.loop.call(
+                () ->
+                    core.shard(shard.witness())
+                        .decide(core.mirror.index(), () -> note, Done.class, CLOSE_TIMEOUT_MS));
+    return tell.get().thenCompose(_ -> close(shard, close)).thenCompose(_ -> tell.get());
   }
 
   private Layout.Shard keeperOf(Closing closing) {
@@ -215,6 +234,11 @@ public final class Roster {
     return closing.seen().stream().anyMatch(it -> it.region().isPresent())
         ? layout.shardIn(region, now.name())
         : layout.homeIn(region, now.name());
+  }
+
+  /** What this region's witness knows of its servers. */
+  public CompletableFuture<RegionReport> serversOf(int region) {
+    return core.loop.call(() -> core.shard(new Layout.Shard(region, 0).witness()).report());
   }
 
   /** One shard's page, for this server's own use. */
@@ -370,6 +394,9 @@ public final class Roster {
             _ -> {
               parts.forEach(
                   (place, part) -> {
+                    if (part.page().lacksAStep()) {
+                      unanswered.add(senderTo(shards.get(place)));
+                    }
                     if (part.page().next() != 0) {
                       cursor.after().put(place, part.page().next());
                     }
@@ -421,6 +448,14 @@ public final class Roster {
             .forEach(it -> cursor.after().put(shards.indexOf(it), 0L));
       }
     }
+  }
+
+  /** The region from which a drain or a growth is bringing lines to this shard. */
+  private String senderTo(Layout.Shard shard) {
+    Drain moving = core.view().drains().moving();
+    return core.around
+        .layout()
+        .nameOf(moving != null && moving.to() == shard.region() ? moving.from() : shard.region());
   }
 
   private boolean wasEditedSince(long index) {

@@ -74,7 +74,8 @@ class WellnessTest {
             0,
             true,
             0,
-            Optional.empty()),
+            Optional.empty(),
+            0),
         loop.monotonicMs());
     wellness.renewed();
   }

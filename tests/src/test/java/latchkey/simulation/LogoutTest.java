@@ -21,8 +21,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import latchkey.model.Mark;
+import latchkey.model.Platform;
 import latchkey.model.Subject;
 import latchkey.simulation.world.Holder;
+import latchkey.simulation.world.Population;
 import latchkey.simulation.world.World;
 
 /** A logout ends its own logins, and retires no name. An expired sign-in can do nothing else. */
@@ -129,5 +131,20 @@ class LogoutTest {
 
     assertThat(alice.send(Mark.revoke(alice.signedIn().signIn().subject()))).isEqualTo(SAVED);
     assertThat(west.server().view().marks().names(alice.signedIn().signIn())).isTrue();
+  }
+
+  @InWorlds
+  void butNotOnceARevocationHasComeAfterItsLastLogin(long seed) {
+    var world = World.threeRegions(seed, NEAR_HORIZON);
+    var west = world.region(WEST);
+    var thief = new Holder(west.server(), west.signIn(BACKUP));
+    west.revoke(BACKUP);
+    world.runFor(ofMinutes(3));
+    var good = west.logIn(BACKUP, Population.device(WEST, Platform.LINUX));
+
+    assertThat(thief.send(Mark.revoke(thief.signedIn().signIn().subject())))
+        .isEqualTo(SIGN_IN_EXPIRED);
+
+    assertThat(good.run("show version")).isEqualTo(PERMITTED);
   }
 }

@@ -55,6 +55,17 @@ class UpgradeToNamesTest {
     assertThat(west.server().view().names().isPlainRetired(ALICE, SWITCH.name())).isFalse();
   }
 
+  @Test
+  void aRevokedRadiusShellRetiresItsNameToo() {
+    World world = counting();
+    var west = world.region(WEST);
+    west.connect(west.signIn(BACKUP), SWITCH).login().redeemOverRadiusAt(west.server()).awaitYes();
+
+    race(world, world.history().marks(List.of(Mark.revoke(Subject.principal(BACKUP)))), -5000);
+
+    assertThat(west.connectAs(BACKUP, west.signIn(BACKUP), SWITCH).redeem()).isEqualTo(BARRED);
+  }
+
   /** Below the new level a rename revokes its device's shells, and no mark says whose they are. */
   @ParameterizedTest
   @MethodSource("delaysMs")

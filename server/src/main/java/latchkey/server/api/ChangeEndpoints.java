@@ -185,6 +185,7 @@ final class ChangeEndpoints implements AutoCloseable {
               var plan =
                   new ChangePlan(request, view.estate(), specs, LocalDate.now(ZoneOffset.UTC));
               plan.checkMoves();
+              plan.checkLocks(view);
               var authority = Authority.of(view.estate(), by.principal());
               if (request.dryRun()) {
                 checkAsTheDirectory(ground, plan.edits(), plan.after());

@@ -21,7 +21,9 @@ import latchkey.api.Diff;
 import latchkey.api.RecordKind;
 import latchkey.api.Removals;
 import latchkey.directory.Footprint;
+import latchkey.feed.View;
 import latchkey.model.Account;
+import latchkey.model.BoxLocks;
 import latchkey.model.CodeSecrets;
 import latchkey.model.Device;
 import latchkey.model.Edit;
@@ -174,6 +176,17 @@ final class ChangePlan {
 
   Estate after() {
     return after;
+  }
+
+  /** See {@link BoxLocks#checkEachKeepsToItsBoxes}. */
+  void checkLocks(View view) {
+    List<String> edited =
+        Stream.concat(
+                before.devices().notIn(after.devices()), after.devices().notIn(before.devices()))
+            .map(Device::name)
+            .toList();
+    new BoxLocks(view.marks(), view.retirements(), before, after, edited, view.level())
+        .checkEachKeepsToItsBoxes();
   }
 
   /** The marks tell which of the keys that are given will never work again. */

@@ -6,12 +6,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import latchkey.feed.Knowledge;
 import latchkey.feed.View;
 import latchkey.model.Device;
@@ -23,7 +25,6 @@ import latchkey.model.Table;
 import latchkey.server.Broker;
 import latchkey.store.LoginPage;
 import latchkey.store.LoginQuery;
-import latchkey.store.RegionReport;
 import latchkey.store.StoreCommand;
 import latchkey.store.shells.Scope;
 import org.jspecify.annotations.Nullable;
@@ -31,14 +32,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends a Disconnect-Request for each revoked RADIUS shell of this server's region.
+ * Sends a Disconnect-Request for each revoked RADIUS shell of one region, while this server is its
+ * {@link Senders sender}.
  *
  * <p>The work is read from the store, so it makes no difference whether a mark came at once, after
  * a heal, or while this server was down. The only lasting record that the work is done is that the
  * line closes: on the acknowledgement of a request for all of its shells, and otherwise on their
  * stop records.
  */
-public final class Disconnector implements AutoCloseable {
+public final class Disconnector {
   private static final Logger LOG = LoggerFactory.getLogger(Disconnector.class);
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final Duration STANDBY_PERIOD = Duration.ofSeconds(5);
@@ -67,13 +69,12 @@ public final class Disconnector implements AutoCloseable {
   private static final Duration RECORDS_ON_THEIR_WAY = Duration.ofSeconds(1);
 
   private final Broker broker;
-  private final String processId;
-  private final String region;
+  private final Senders senders;
+  private final int region;
   private final InetAddress from;
-  private final Thread thread;
 
   private final Map<Layout.Shard, Ledger> ledgers = new HashMap<>();
-  private final Semaphore sockets = new Semaphore(MAX_SOCKETS);
+  private final Semaphore sockets;
 
   private @Nullable Table<String, Device> inventory;
   private boolean anyDeviceTakesThem;
@@ -81,25 +82,30 @@ public final class Disconnector implements AutoCloseable {
   private long passedNotices;
   private LocalLocks passedLocks = LocalLocks.NONE;
 
-  private Disconnector(Broker broker, String processId, String region, InetAddress from) {
+  private Disconnector(
+      Broker broker, Senders senders, int region, InetAddress from, Semaphore sockets) {
     this.broker = broker;
-    this.processId = processId;
+    this.senders = senders;
     this.region = region;
     this.from = from;
-    thread = Thread.ofPlatform().daemon().name("disconnects").unstarted(this::run);
+    this.sockets = sockets;
   }
 
-  /** {@code from} is the RADIUS port's address, by which devices know this server. */
-  public static Disconnector start(
+  /**
+   * One for each region. {@code from} is the RADIUS port's address, by which devices know this
+   * server.
+   */
+  public static AutoCloseable start(
       Broker broker, String processId, String region, InetAddress from) {
-    var disconnector = new Disconnector(broker, processId, region, from);
-    disconnector.thread.start();
-    return disconnector;
-  }
-
-  @Override
-  public void close() {
-    thread.interrupt();
+    var senders =
+        new Senders(processId, broker.layout().indexOf(region), broker.roster()::serversOf);
+    var sockets = new Semaphore(MAX_SOCKETS);
+    List<Thread> threads =
+        IntStream.range(0, Layout.REGIONS)
+            .mapToObj(each -> new Disconnector(broker, senders, each, from, sockets))
+            .map(it -> Thread.ofPlatform().daemon().name("disconnects").start(it::run))
+            .toList();
+    return () -> threads.forEach(Thread::interrupt);
   }
 
   private void run() {
@@ -121,15 +127,17 @@ public final class Disconnector implements AutoCloseable {
         view.index() != passedIndex || known.index() != passedNotices || locks != passedLocks;
     List<Layout.Shard> due =
         broker.layout().shards().stream()
-            .filter(shard -> shard.region() == broker.layout().indexOf(region))
+            .filter(shard -> shard.region() == region)
             .filter(shard -> marked || ledgerOf(shard).wantsAPass(nowMs()))
             .toList();
-    if (due.isEmpty() || (inventory == view.estate().devices() && !anyDeviceTakesThem)) {
+    if (due.isEmpty()
+        || !senders.watches(region)
+        || (inventory == view.estate().devices() && !anyDeviceTakesThem)) {
       return PERIOD;
     }
     long ahead;
     try {
-      ahead = serversAhead(broker.regionReport().get());
+      ahead = senders.serversAhead(region);
     } catch (ExecutionException witnessIsSilent) {
       return PERIOD;
     }
@@ -161,19 +169,6 @@ public final class Disconnector implements AutoCloseable {
               || estate.lineages().byName().values().anyMatch(it -> it.removed().isPresent());
     }
     return anyDeviceTakesThem;
-  }
-
-  /**
-   * The first live server by id sends. Two may think so for a moment, which only doubles a request.
-   */
-  private long serversAhead(RegionReport report) {
-    int place =
-        report.servers().stream()
-            .filter(server -> !server.isSilent())
-            .map(RegionReport.Server::id)
-            .toList()
-            .indexOf(processId);
-    return place < 0 ? 1 : place; // One that the witness has not heard from stands by.
   }
 
   /** One that does not get to the end is due again at once. */
@@ -225,7 +220,15 @@ public final class Disconnector implements AutoCloseable {
         Exchange.firstAnswer(
             device.addresses().stream()
                 .map(it -> new InetSocketAddress(it.firstAddress(), device.disconnectPort()))
-                .map(to -> new Exchange(from, to, broker.secretsOf(device), WAITS, mayEndTheLine))
+                .map(
+                    to ->
+                        new Exchange(
+                            from,
+                            to,
+                            broker.secretsOf(device),
+                            WAITS,
+                            mayEndTheLine,
+                            broker::timeMs))
                 .toList(),
             it -> it.disconnect(line, users, due.key().session(), request.mayWiden()));
     if (result.equals(Exchange.Result.WITHHELD)) {
@@ -253,6 +256,9 @@ public final class Disconnector implements AutoCloseable {
   /** A good shell may have taken the port since the last listing, however short a time ago. */
   private boolean mayEndTheLine(Layout.Shard shard, Ledger ledger, Ledger.Request request) {
     Line line = request.covers().getFirst().key().line();
+    if (isTakenElsewhere(request)) {
+      return false;
+    }
     var query = LoginQuery.toDisconnect(line.user(), line.device());
     long after = 0;
     do {
@@ -269,6 +275,30 @@ public final class Disconnector implements AutoCloseable {
       after = page.next();
     } while (after != 0);
     return false;
+  }
+
+  /** A home and a stand-in each know only their own logins. A silent one holds nothing up. */
+  private boolean isTakenElsewhere(Ledger.Request request) {
+    Line line = request.covers().getFirst().key().line();
+    var query = new LoginQuery(line.user(), line.device(), false);
+    List<CompletableFuture<Boolean>> answers =
+        IntStream.range(0, Layout.REGIONS)
+            .mapToObj(other -> broker.layout().homeIn(other, line.device()))
+            .filter(shard -> shard.region() != region && line.mayBeKeptAnywhere())
+            .distinct()
+            .map(
+                shard ->
+                    broker
+                        .roster()
+                        .list(shard, query, 0, 0, PAGE)
+                        .thenApply(
+                            page ->
+                                request.covers().stream()
+                                    .allMatch(
+                                        due -> due.wasFollowedIn(page, broker.view().marks())))
+                        .exceptionally(_ -> false))
+            .toList();
+    return answers.stream().anyMatch(CompletableFuture::join);
   }
 
   /**

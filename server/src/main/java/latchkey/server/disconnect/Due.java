@@ -10,6 +10,7 @@ import latchkey.store.LoginPage;
 import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
 import latchkey.store.shells.ShellListing.UnnamedRow;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Revoked RADIUS shells that one Disconnect-Request can end.
@@ -19,6 +20,7 @@ import latchkey.store.shells.ShellListing.UnnamedRow;
  * @param marked a mark is meant for them, and they are not revoked merely for being inherited
  * @param besideLaterLogins some of those good logins came after that mark
  * @param stopped their stop records have come, which need not mean that their connection has ended
+ * @param login null if they have lost their names
  */
 record Due(
     Key key,
@@ -27,7 +29,8 @@ record Due(
     int shells,
     boolean marked,
     boolean besideLaterLogins,
-    boolean stopped) {
+    boolean stopped,
+    @Nullable Login login) {
   /**
    * An heir's copy of a login is on another line, since it may be on another box.
    *
@@ -44,6 +47,22 @@ record Due(
     boolean isOfAnUnnamedLine() {
       return token.isEmpty() && !isCoarse();
     }
+  }
+
+  /**
+   * Whether another region lists a good login on the line, from after this one's stop or its mark.
+   */
+  boolean wasFollowedIn(LoginPage page, Marks marks) {
+    Login own = login;
+    return own != null
+        && page.logins().stream()
+            .filter(it -> !it.revoked())
+            .map(LoginPage.Listed::login)
+            .filter(it -> it.line().equals(key.line()) && it.openedAtMs() > own.openedAtMs())
+            .anyMatch(
+                it ->
+                    stopped
+                        || (marked && !marks.singleOutAfter(own.token(), it.token().mintIndex())));
   }
 
   /** The page lists only what is revoked. */
@@ -77,13 +96,15 @@ record Due(
                     listed.shells(),
                     marked,
                     later,
-                    listed.shells() == 0 && listed.seen().region().isPresent()));
+                    listed.shells() == 0 && listed.seen().region().isPresent(),
+                    login));
   }
 
   private static Stream<Due> of(UnnamedRow row) {
     var whole = new Key(row.line(), "", "");
     if (row.scope() == Scope.PRINCIPAL && row.unasked()) {
-      return Stream.of(new Due(whole, row.seen(), !row.hitWhileOpen(), 0, false, false, false));
+      return Stream.of(
+          new Due(whole, row.seen(), !row.hitWhileOpen(), 0, false, false, false, null));
     }
     if (!row.line().isOverRadius()) {
       return Stream.empty();
@@ -94,6 +115,6 @@ record Due(
             : row.hitTasks().stream()
                 .map(it -> new Key(row.line(), RadiusSession.tokenIn(it), RadiusSession.idIn(it)))
                 .filter(key -> !key.session().isEmpty());
-    return keys.map(key -> new Due(key, row.seen(), true, row.shells(), true, false, false));
+    return keys.map(key -> new Due(key, row.seen(), true, row.shells(), true, false, false, null));
   }
 }

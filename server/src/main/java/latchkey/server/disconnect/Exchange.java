@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import latchkey.model.Line;
 import latchkey.radius.Attribute;
@@ -33,13 +34,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param waits how long to wait after each copy, and so also how many are sent
  * @param mayEndTheLine is asked just before each copy that names no session, and may block
+ * @param timeMs the region's time, since a device drops a request from a wrong clock
  */
 record Exchange(
     InetAddress from,
     InetSocketAddress to,
     List<byte[]> keys,
     List<Duration> waits,
-    BooleanSupplier mayEndTheLine) {
+    BooleanSupplier mayEndTheLine,
+    LongSupplier timeMs) {
   /**
    * How it ended, in the audit log's words.
    *
@@ -180,7 +183,7 @@ record Exchange(
   }
 
   /** Only what the login itself said: one attribute that does not match fails all (§3). */
-  private static List<Attribute> identify(Line line, String user, String sessionId) {
+  private List<Attribute> identify(Line line, String user, String sessionId) {
     var attributes = new ArrayList<>(List.of(Attribute.text(Attribute.USER_NAME, user)));
     String port = line.devicePort();
     if (port.matches("0|[1-9][0-9]{0,9}") && Long.parseLong(port) >>> Integer.SIZE == 0) {
@@ -195,7 +198,7 @@ record Exchange(
     return attributes;
   }
 
-  private static @Nullable Result await(DatagramSocket socket, List<Signed> requests, long endNs)
+  private @Nullable Result await(DatagramSocket socket, List<Signed> requests, long endNs)
       throws IOException {
     Result result = null;
     while (result == null && endNs - System.nanoTime() > 0) {
@@ -214,7 +217,7 @@ record Exchange(
     return result;
   }
 
-  private static @Nullable Result read(Packet reply, List<Signed> requests) {
+  private @Nullable Result read(Packet reply, List<Signed> requests) {
     if (requests.stream().noneMatch(sent -> sent.secret().verifiesReply(reply, sent.request()))) {
       return null;
     }
@@ -236,7 +239,7 @@ record Exchange(
     };
   }
 
-  private static long nowSeconds() {
-    return System.currentTimeMillis() / 1000;
+  private long nowSeconds() {
+    return timeMs.getAsLong() / 1000;
   }
 }

@@ -1,5 +1,6 @@
 package latchkey.server.disconnect;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import latchkey.feed.View;
 import latchkey.model.Device;
+import latchkey.model.Growths;
 import latchkey.model.Line;
 import latchkey.store.LoginPage;
 import latchkey.store.shells.Scope;
@@ -75,6 +77,11 @@ final class Ledger {
   /** Until a pass has finished, another sender may have tried whatever is listed. */
   private boolean isTakingOver = true;
 
+  /** When the last whole pass began. Lines that have come since had another sender too. */
+  private Growths settled = Growths.NONE;
+
+  private @Nullable Growths atTheFirstPage;
+
   /** Another server is the sender now. */
   synchronized void standBy() {
     isTakingOver = true;
@@ -88,6 +95,7 @@ final class Ledger {
   synchronized void begin(boolean afterAMark, long nowMs) {
     beganAtMs = nowMs;
     listed.clear();
+    atTheFirstPage = null;
     retries = 0;
     stopped = 0;
     expectsNews = afterAMark;
@@ -97,11 +105,15 @@ final class Ledger {
   /** What to send for one page of a pass. Report each one's end. */
   synchronized List<Request> take(LoginPage page, View view, long nowMs) {
     expectsNews |= page.unnamed().stream().anyMatch(row -> row.scope() == Scope.DEVICE);
+    Growths growths = view.growths();
+    atTheFirstPage = requireNonNullElse(atTheFirstPage, growths);
+    boolean mayHaveArrived = !growths.isAtRest() || !growths.equals(settled);
     var together = new LinkedHashMap<Due.Key, List<Due>>();
     for (Due due : Due.allIn(page, view.marks())) {
       Due.Key key = due.key();
       listed.add(key);
-      if (isTakingOver && due.marked() && due.besideLaterLogins() && key.session().isEmpty()) {
+      boolean mayHaveBeenTried = isTakingOver || (mayHaveArrived && !attempts.containsKey(key));
+      if (mayHaveBeenTried && due.marked() && due.besideLaterLogins() && key.session().isEmpty()) {
         takeForRefused(due, view, nowMs);
       }
       together
@@ -142,6 +154,7 @@ final class Ledger {
   synchronized void finish(long nowMs) {
     attempts.keySet().retainAll(listed);
     isTakingOver = false;
+    settled = requireNonNullElse(atTheFirstPage, settled);
     boolean soon = expectsNews || retries > RETRIES_PER_PASS;
     nextPassMs =
         attempts.values().stream()

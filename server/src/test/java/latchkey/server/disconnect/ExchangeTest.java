@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class ExchangeTest {
+  private static final long REGIONS_TIME_MS = 1_000_000_000_000L;
   private static final Duration BRIEF = Duration.ofMillis(20);
   private static final List<Duration> PATIENT = List.of(Duration.ofMinutes(1));
 
@@ -51,7 +52,14 @@ class ExchangeTest {
     List<Exchange> exchanges =
         Stream.of(ofAnotherFamily, device.address())
             .map(
-                to -> new Exchange(InetAddress.getLoopbackAddress(), to, keys, PATIENT, () -> true))
+                to ->
+                    new Exchange(
+                        InetAddress.getLoopbackAddress(),
+                        to,
+                        keys,
+                        PATIENT,
+                        () -> true,
+                        () -> REGIONS_TIME_MS))
             .toList();
     var line = new Line("router", "alice", "", "radius/7", LineKind.UNASKED, 0, "");
     var result =
@@ -205,6 +213,7 @@ class ExchangeTest {
 
     DisconnectPort.Request request = device.take();
     int now = (int) request.packet().integer(Attribute.EVENT_TIMESTAMP).orElseThrow();
+    assertThat(now).isEqualTo(REGIONS_TIME_MS / 1000);
     device.answer(request, Code.ACCESS_ACCEPT);
     device.answer(
         request, Code.DISCONNECT_NAK, Attribute.integer(Attribute.EVENT_TIMESTAMP, now - 301));
@@ -234,7 +243,8 @@ class ExchangeTest {
             device.address(),
             keys,
             waits,
-            () -> idlessCopies.getAndDecrement() > 0);
+            () -> idlessCopies.getAndDecrement() > 0,
+            () -> REGIONS_TIME_MS);
     var line = new Line("router", "alice", "", "radius/" + port, LineKind.UNASKED, number, "");
     return CompletableFuture.supplyAsync(
         () ->

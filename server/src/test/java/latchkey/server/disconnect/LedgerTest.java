@@ -14,6 +14,7 @@ import latchkey.feed.Delta;
 import latchkey.feed.Mirror;
 import latchkey.model.Device;
 import latchkey.model.Edit;
+import latchkey.model.Growth;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.LoginName;
@@ -178,6 +179,43 @@ class LedgerTest {
   }
 
   @Test
+  void norDoesOneToWhichTheLineHasMoved() {
+    mirror.step(new Delta.Marked(List.of(Mark.revoke(Subject.principal("alice")))));
+    pass(NAK);
+
+    mirror.step(new Delta.Grown(new Growth(0, 1, 2, 1, 1, 1, List.of())));
+    logins.add(login("box", 1, true));
+
+    assertThat(runFor(600, NAK)).isEmpty();
+  }
+
+  @Test
+  void aGoodLoginInAnotherRegionCountsOnlyIfItCameAfterTheMark() {
+    logins.add(login("box", 1, false));
+    mirror.step(
+        new Delta.Marked(List.of(Mark.revoke(logins.getFirst().login().token().subject()))));
+    Due due = Due.allIn(page(), mirror.view().marks()).getFirst();
+
+    for (long minted : List.of(mirror.index() - 1, mirror.index())) {
+      var token = new Minted(new SignIn("alice", 2, 0, minted, 0), "box", 2, minted);
+      var good =
+          new LoginPage.Listed(
+              new Login(2, lineOn("box"), token, 0, 1, 9, false, "", ""),
+              false,
+              Optional.empty(),
+              1,
+              SEEN,
+              Whereabouts.UNKNOWN,
+              List.of(),
+              0);
+      assertThat(
+              due.wasFollowedIn(
+                  new LoginPage(List.of(good), List.of(), 0, List.of()), mirror.view().marks()))
+          .isEqualTo(minted == mirror.index());
+    }
+  }
+
+  @Test
   void butItSendsWhatTheLastOneWouldHaveIfTheGoodLoginsCameBeforeTheMark() {
     logins.add(login("box", 1, true));
     Subject token = logins.getFirst().login().token().subject();
@@ -216,7 +254,8 @@ class LedgerTest {
 
     runFor(6, ENDED_SESSION);
     assertThat(ledger.hasEndedAllBeside(due)).isTrue();
-    assertThat(ledger.hasEndedAllBeside(new Due(due.key(), SEEN, false, 2, true, false, false)))
+    assertThat(
+            ledger.hasEndedAllBeside(new Due(due.key(), SEEN, false, 2, true, false, false, null)))
         .isFalse();
   }
 

@@ -1,0 +1,47 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.CONFLICT;
+import static latchkey.simulation.world.Outcome.DONE;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import latchkey.simulation.world.Listing;
+import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+
+/** A close that succeeds has ended its line. */
+class ClosedLinesTest {
+  @InWorlds
+  void noOtherServerPermitsItWhileItsShardIsDown(long seed) {
+    var world = World.threeRegions(seed);
+    Shell shell = world.region(WEST).logIn(BACKUP, ROUTER);
+    world.runFor(ofSeconds(1));
+    assertThat(shell.run("show version")).isEqualTo(PERMITTED);
+    assertThat(world.region(EAST).closeLineOf(shell)).isEqualTo(DONE);
+    world.runFor(ofSeconds(21));
+
+    world.homeOf(ROUTER).forEach(Member::kill);
+
+    assertThat(shell.run("show version")).isNotEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void oneThatWasListedBeforeAnUndrainMustBeListedAgain(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    Shell shell = west.logIn(BACKUP, ROUTER);
+    new Maintenance(world).move(WEST, EAST);
+    Listing listing = Listing.of(shell.login(), west.server());
+    listing.attempt().awaitYes();
+    new Maintenance(world).move(WEST, WEST);
+
+    assertThat(listing.closeAt(west.server()).await()).isEqualTo(CONFLICT);
+    assertThat(west.closeLineOf(shell)).isEqualTo(DONE);
+  }
+}
