@@ -7,6 +7,8 @@ let clockOffsetMs = 0;
 /** A laptop's own clock may be wrong by more than a token's lifetime. */
 export const serverNowMs = () => Date.now() + clockOffsetMs;
 
+export const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
+
 /** The server's problem document. `status` is 0 if no answer came. */
 export class Problem extends Error {
   constructor(document) {
@@ -20,13 +22,13 @@ export class Problem extends Error {
   }
 }
 
-async function request(path, options) {
+async function request(path, options, patienceMs = PATIENCE_MS) {
   let response, reply;
   try {
     response = await fetch(path, {
       ...options,
       headers: { "Latchkey-Console": "1", "Content-Type": "application/json" },
-      signal: AbortSignal.timeout(PATIENCE_MS),
+      signal: AbortSignal.timeout(patienceMs),
     });
     reply = await response.json();
   } catch {
@@ -41,13 +43,13 @@ async function request(path, options) {
 }
 
 /** Empty parameters are left out. */
-export function get(path, parameters = {}) {
+export function get(path, parameters = {}, patienceMs) {
   const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
-  return request(`${path}?${query}`);
+  return request(`${path}?${query}`, {}, patienceMs);
 }
 
-export function post(path, body = {}) {
-  return request(path, { method: "POST", body: JSON.stringify(body) });
+export function post(path, body = {}, patienceMs) {
+  return request(path, { method: "POST", body: JSON.stringify(body) }, patienceMs);
 }
 
 /** Retries under one request id. Only a success settles an attempt that was in doubt. */
@@ -66,6 +68,6 @@ export async function untilShown({ index }) {
   for (let tries = 0; tries < 50; tries++) {
     const status = await get("/v1/status").catch(() => null);
     if (!status || status.mark_index >= index) return;
-    await new Promise((resume) => setTimeout(resume, 100));
+    await pause(100);
   }
 }

@@ -5,10 +5,24 @@ import { badge, div, field, fill, form, h, hint, listing, mono, submit, utc } fr
 
 const PERIODS_MINUTES = { "15 minutes": 15, hour: 60, day: 1440, week: 10_080, "30 days": 43_200 };
 
+/** The id of a sign-in, a key or a token has its principal as its third part. */
+function actorOf({ sign_in, key, token, user, by }) {
+  const ownerOf = (id) => id?.split(":")[2];
+  return ownerOf(sign_in) ?? by ?? user ?? ownerOf(key ?? token);
+}
+
+function subjectOf(record) {
+  const { subject, principal, grant, role, user } = record;
+  return subject ?? principal ?? (user !== actorOf(record) ? user : undefined) ?? grant ?? role;
+}
+
+const linesOf = (record) => JSON.stringify(record, null, 2).split("\n");
+
 const COLUMNS = {
   Time: (record) => utc(record.time),
   Event: (record) => record.event,
-  User: (record) => mono(record.user ?? record.by),
+  User: (record) => mono(actorOf(record)),
+  About: (record) => subjectOf(record) && mono(subjectOf(record)),
   Device: (record) => mono(record.device),
   Outcome: (record) => record.outcome && badge(record.outcome),
   Detail: (record) =>
@@ -16,14 +30,18 @@ const COLUMNS = {
       "details",
       {},
       h("summary", {}, record.command ? mono(record.command) : (record.reason ?? "Record")),
-      h("pre", {}, JSON.stringify(record, null, 2)),
+      h("pre", {}, ...linesOf(record).map((line) => div("", line))),
     ),
 };
 
-export function auditPage() {
+export function auditPage({ searches }) {
   const results = div("", hint("Records come from every region, oldest first."));
 
-  function search({ minutes, ...filter }) {
+  function search(values) {
+    searches.audit = values;
+    const { minutes, ...filter } = values;
+    // A denial's outcome is its reason, such as rule or revoked.
+    if (filter.outcome === "denied") filter.outcome = "not_ok";
     const since = new Date(serverNowMs() - minutes * 60_000).toISOString();
     const place = div("");
     fill(results, place);
@@ -36,19 +54,17 @@ export function auditPage() {
   const periods = Object.entries(PERIODS_MINUTES).map(([text, value]) =>
     h("option", { value }, `Last ${text}`),
   );
-  return [
-    h("h1", {}, "Audit log"),
-    form(
-      "bar",
-      search,
-      field("User", "user"),
-      field("Device", "device"),
-      field("Event", "event", { placeholder: "such as account" }),
-      field("Command", "command", { placeholder: "such as ^reload|shutdown" }),
-      field("Outcome", "outcome", { placeholder: "such as not_ok" }),
-      h("select", { name: "minutes", ariaLabel: "Period" }, periods),
-      submit("Search"),
-    ),
-    results,
-  ];
+  const filters = form(
+    "bar",
+    search,
+    field("User", "user"),
+    field("Device", "device"),
+    field("Event", "event", { placeholder: "such as account" }),
+    field("Command", "command", { placeholder: "such as ^reload|shutdown" }),
+    field("Outcome", "outcome", { placeholder: "such as not_ok" }),
+    h("select", { name: "minutes", ariaLabel: "Period" }, periods),
+    submit("Search"),
+  );
+  Object.entries(searches.audit ?? {}).forEach(([name, value]) => (filters[name].value = value));
+  return [h("h1", {}, "Audit log"), filters, results];
 }

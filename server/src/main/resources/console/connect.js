@@ -2,6 +2,7 @@
 
 import { post, serverNowMs } from "./api.js";
 import { badge, button, div, duration, fill, h, hint, mono, notice, repeat } from "./dom.js";
+import { hasLoggedIn } from "./logins.js";
 
 const MOST_SHOWN = 14;
 
@@ -35,13 +36,22 @@ function tokenCard(device, minted, again) {
     bar,
     left,
   );
+  const end = (why) => fill(card, h("h2", {}, device), hint(why), button("Get another", again));
+  // Each look asks every region, so it is taken only when the user comes back from the device.
+  const endIfUsed = async () =>
+    bar.isConnected &&
+    (await hasLoggedIn(minted.id).catch(() => false)) &&
+    end("The token has been used.");
+  const endIfNoRole = ({ detail: devices }) =>
+    devices.has(device) || end("You no longer have a role on this device.");
+  const signal = AbortSignal.timeout(Math.max(0, lifeMs));
+  addEventListener("focus", endIfUsed, { signal });
+  addEventListener("devices", endIfNoRole, { signal });
   repeat(bar, 250, () => {
     const leftMs = endMs - Date.now();
     bar.value = leftMs;
     fill(left, `The token is the password. It works once, within ${duration(leftMs)}.`);
-    if (leftMs <= 0) {
-      fill(card, h("h2", {}, device), hint("The token has expired."), button("Get another", again));
-    }
+    if (leftMs <= 0) end("The token has expired.");
   });
   return card;
 }
@@ -64,9 +74,10 @@ async function mint(place, device, standIn = false) {
       ];
     fill(answer, div("card", h("h2", {}, device), notice("bad", problem.message), offer));
   }
+  answer.scrollIntoView({ block: "nearest" });
 }
 
-export function connectPage({ devices }) {
+export function connectPage({ devices, onPage }) {
   const input = h("input", {
     role: "combobox",
     ariaLabel: "Find a device",
@@ -104,7 +115,6 @@ export function connectPage({ devices }) {
     const onclick = () => {
       choose(index);
       mint(token, device.name);
-      token.scrollIntoView({ block: "nearest" });
     };
     return h(
       "li",
@@ -122,6 +132,7 @@ export function connectPage({ devices }) {
     fill(
       count,
       `${total.toLocaleString("en")} of ${devices.count.toLocaleString("en")} devices`,
+      total > shown.length && `. The first ${shown.length} are listed.`,
       total === 0 && ". Enter asks for the name as you typed it.",
     );
     choose(0);
@@ -134,16 +145,26 @@ export function connectPage({ devices }) {
     if (step) {
       event.preventDefault();
       choose(chosen + step);
+      list.children[chosen]?.scrollIntoView({ block: "nearest" });
     } else if (event.key === "Enter" && !event.repeat && device) {
       mint(token, device);
     }
   };
-  devices.load().then(
-    () => {
+
+  async function load(event) {
+    try {
+      await devices.load();
       loaded = true;
+      const before = shown[chosen]?.name;
       search();
-    },
-    (problem) => fill(count, `${problem.message} You can still type a whole name and press Enter.`),
-  );
+      choose(shown.findIndex((it) => it.name === before));
+      if (event) dispatchEvent(new CustomEvent("devices", { detail: devices }));
+    } catch (problem) {
+      fill(count, `${problem.message} You can still type a whole name and press Enter.`);
+    }
+  }
+
+  addEventListener("grants", load, { signal: onPage });
+  load();
   return div("connect", div("search", input, count), token, list);
 }

@@ -1,5 +1,15 @@
 // The parts that pages are made of. A string always becomes a text node, never markup.
 
+import { pause } from "./api.js";
+
+/** As the command prints it: nothing in a text may reorder it, or pass for another line. */
+function escaped(text) {
+  const unit = (it) => `\\u${it.charCodeAt(0).toString(16).padStart(4, "0")}`;
+  return text.replace(/[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, (it) =>
+    it === "\n" ? "\\n" : it.split("").map(unit).join(""),
+  );
+}
+
 export function h(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
   fill(element, ...children);
@@ -8,7 +18,8 @@ export function h(tag, properties, ...children) {
 
 /** Children that are false or absent are left out. */
 export function fill(element, ...children) {
-  element.replaceChildren(...children.flat().filter((child) => child !== false && child != null));
+  const present = children.flat().filter((child) => child !== false && child != null);
+  element.replaceChildren(...present.map((it) => (typeof it === "string" ? escaped(it) : it)));
 }
 
 export const div = (className, ...children) => h("div", { className }, ...children);
@@ -39,6 +50,15 @@ export function field(label, name, properties) {
   return h("label", {}, label, h("input", { ...plain, ...properties }));
 }
 
+/** Stray spaces count only in a password. */
+function valuesOf(element) {
+  const trimmed = ([name, value]) => [name, name === "password" ? value : value.trim()];
+  return Object.fromEntries([...new FormData(element)].map(trimmed));
+}
+
+/** For a field that needs more than spaces. */
+export const NOT_BLANK = { required: true, pattern: ".*\\S.*" };
+
 /** Hands its values to `act`, and takes no second submission until that is done. */
 export function form(className, act, ...children) {
   const element = h("form", { className }, ...children);
@@ -47,7 +67,7 @@ export function form(className, act, ...children) {
     if (element.ariaBusy) return;
     element.ariaBusy = "true";
     try {
-      await act(Object.fromEntries(new FormData(element)));
+      await act(valuesOf(element), element);
     } finally {
       element.ariaBusy = null;
     }
@@ -73,7 +93,7 @@ export function table(columns, rows) {
  *
  * @param read from a cursor to a promise of `{rows, next, missing}`, where the last names regions
  */
-export async function listing(place, columns, read) {
+export async function listing(place, columns, read, ifEmpty = "Nothing was found.") {
   const rows = [];
   const missing = new Set();
   let next;
@@ -93,7 +113,7 @@ export async function listing(place, columns, read) {
     fill(
       place,
       missing.size > 0 && notice("warn", `Rows may be missing from: ${[...missing].join(", ")}.`),
-      rows.length > 0 ? table(columns, rows) : !failure && hint("Nothing was found."),
+      rows.length > 0 ? table(columns, rows) : !failure && missing.size === 0 && hint(ifEmpty),
       failure,
       next && form("bar", more, h("button", {}, "Show more")),
     );
@@ -117,6 +137,6 @@ export function duration(ms) {
 export async function repeat(element, pauseMs, step) {
   do {
     await step();
-    await new Promise((resume) => setTimeout(resume, pauseMs));
+    await pause(pauseMs);
   } while (element.isConnected);
 }

@@ -49,47 +49,81 @@ async function readPage(path, query) {
   };
 }
 
+export async function hasLoggedIn(token) {
+  let page;
+  do {
+    page = await readPage("/v1/own-logins", { after: page?.next });
+    if (page.rows.some((row) => row.token === token)) return true;
+  } while (page.next);
+  return false;
+}
+
 export function ownLogins() {
   const place = div("");
   listing(place, COLUMNS, (after) => readPage("/v1/own-logins", { after }));
   return place;
 }
 
-export function loginsPage({ may }) {
+/** The same rows as `latchkey logins --unstoppable`. */
+function unstoppableShells(query) {
+  const place = div("");
+  const read = (after) => readPage("/v1/logins", { ...query, unstoppable: true, after });
+  listing(place, COLUMNS, read, "There are none.");
+  return [
+    hint("Some devices never ask about a command, or on Linux need not. End these shells there:"),
+    place,
+  ];
+}
+
+/** A removed record may still have logins, so the search goes on. */
+function unlessKnown(kind, name) {
+  const place = div("");
+  const tell = () => fill(place, notice("warn", `There is no ${kind} ${name}.`));
+  get(`/v1/${kind}s`, { name }).then(
+    ({ records }) => records.length === 0 && tell(),
+    (problem) => problem.status === 404 && tell(),
+  );
+  return place;
+}
+
+export function loginsPage({ may, reports, searches }) {
   const results = div("");
   const columns = { ...COLUMNS };
-  const markButton = (row) =>
-    button("Revoke or lock", () => askForMark(choicesFor(row), showAchieved));
   if (may("revoke")) columns.Action = markButton;
-  let filter = {};
 
-  function show(query, heading) {
+  function markButton(row) {
+    function aftermath({ device }, index) {
+      if (results.isConnected) search(searches.logins, index);
+      return unstoppableShells(device ? { device, index } : { principal: row.line.user, index });
+    }
+    return button("Revoke or lock", () => askForMark(choicesFor(row), reports, aftermath));
+  }
+
+  /** With an index, only regions that already enforce its marks answer. */
+  function search({ principal, device }, index) {
+    searches.logins = { principal, device };
     const place = div("");
-    fill(results, heading, place);
-    listing(place, columns, (after) => readPage("/v1/logins", { ...query, after }));
+    const line = { user: principal, device };
+    fill(
+      results,
+      principal && unlessKnown("principal", principal),
+      device && unlessKnown("device", device),
+      (principal || device) && may("revoke") && div("bar", markButton({ line })),
+      place,
+    );
+    listing(place, columns, (after) => readPage("/v1/logins", { principal, device, index, after }));
   }
 
-  /** With the index, only regions that already enforce the mark answer. */
-  function showAchieved(choice, { principal, device }, index) {
-    show({ ...(principal || device ? { principal, device } : filter), index }, [
-      notice("good", `${choice}: saved at index ${index}.`),
-      hint(
-        "Commands of a revoked or barred login are denied. An unstoppable shell still works, so clear it on the device. A region that is missing may not have the mark yet.",
-      ),
-    ]);
-  }
-
-  function search({ principal, device }) {
-    filter = { principal: principal.trim(), device: device.trim() };
-    const named = Boolean(filter.principal || filter.device);
-    const line = { user: filter.principal, device: filter.device };
-    show(filter, named && may("revoke") && div("bar", markButton({ line })));
-  }
-
-  show(filter);
+  search(searches.logins ?? { principal: "", device: "" });
   return [
     h("h1", {}, "Logins"),
-    form("bar", search, field("User", "principal"), field("Device", "device"), submit("Search")),
+    form(
+      "bar",
+      (values) => search(values),
+      field("User", "principal", { value: searches.logins.principal }),
+      field("Device", "device", { value: searches.logins.device }),
+      submit("Search"),
+    ),
     results,
   ];
 }

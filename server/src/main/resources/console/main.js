@@ -30,6 +30,12 @@ const WARNINGS = {
 /** Aborted once the user is no longer signed in, which removes the frame's listeners. */
 let signedIn = new AbortController();
 
+const WATCH_PAUSE_MS = 3000;
+const WATCH_PATIENCE_MS = 4000;
+
+/** All tabs share one cookie, so each tells the others when it has changed that. */
+const tabs = new BroadcastChannel("latchkey");
+
 function focusFirstField() {
   const input = document.querySelector("main input");
   input?.focus();
@@ -43,28 +49,35 @@ function showSignIn(firstNotice) {
   focusFirstField();
 }
 
+/** Ends the sign-in that the cookie has now. Without the cookie, nobody could try again. */
 async function signOut(me, tell) {
   if (!confirm("Signing out also ends the device logins that you opened from here.")) return;
-  const outcome = await postOnce("/v1/marks", {
-    marks: [{ kind: "logout", sign_in: me.sign_in }],
-  }).then(
-    () => notice("good", "You are signed out."),
-    (problem) =>
-      notice(
-        "warn",
-        `This browser has forgotten your sign-in, but it may stay valid until ${utc(me.expires_at)}, and its logins may go on. ${problem.message}`,
-      ),
-  );
-  await post("/console/forget").then(
-    () => showSignIn(outcome),
-    (problem) => tell(notice("bad", `You may still be signed in. ${problem.message}`)),
-  );
+  const forget = (outcome) =>
+    post("/console/forget").then(
+      () => {
+        showSignIn(outcome);
+        tabs.postMessage("signed out");
+      },
+      (problem) => tell(notice("bad", `You may still be signed in. ${problem.message}`)),
+    );
+  try {
+    const { sign_in } = await get("/v1/whoami").catch(() => me);
+    await postOnce("/v1/marks", { marks: [{ kind: "logout", sign_in }] });
+    await forget(notice("good", "You are signed out."));
+  } catch (problem) {
+    const forgotten = `This browser has forgotten your sign-in, but it may stay valid until ${utc(me.expires_at)}, and its logins may go on.`;
+    tell(
+      notice("bad", `Your sign-in and its logins may go on. Try again. ${problem.message}`),
+      button("Only forget it in this browser", () => forget(notice("warn", forgotten))),
+    );
+  }
 }
 
 function watchServer(place, banner) {
   let shown;
-  repeat(place, 5000, async () => {
-    const { region, state } = await get("/v1/status").catch(() => ({ state: "unreachable" }));
+  repeat(place, WATCH_PAUSE_MS, async () => {
+    const status = get("/v1/status", {}, WATCH_PATIENCE_MS);
+    const { region, state } = await status.catch(() => ({ state: "unreachable" }));
     if (state === shown) return;
     shown = state;
     fill(place, region, " ", badge(state));
@@ -72,9 +85,27 @@ function watchServer(place, banner) {
   });
 }
 
+/** Begins afresh if the cookie has another sign-in, and announces a change of the user's grants. */
+function watchSignIn({ me, devices }, frame, signal) {
+  let grants = JSON.stringify(me.grants);
+  async function look() {
+    const now = await get("/v1/whoami").catch(() => null);
+    if (!now || signal.aborted) return;
+    if (now.sign_in !== me.sign_in) return showConsole(now);
+    if (JSON.stringify(now.grants) === grants) return;
+    grants = JSON.stringify(now.grants);
+    devices.forget();
+    dispatchEvent(new Event("grants"));
+  }
+  tabs.addEventListener("message", look, { signal });
+  ["focus", "hashchange"].forEach((event) => addEventListener(event, look, { signal }));
+  repeat(frame, WATCH_PAUSE_MS, () => document.hidden || look());
+}
+
 function showConsole(me) {
   const may = (right) => me.admin || (me.admin_rights ?? []).includes(right);
-  const context = { me, may, devices: new Devices() };
+  const [reports, signingOut] = [div("reports"), div("reports")];
+  const context = { me, may, devices: new Devices(), reports, searches: {} };
   const pages = PAGES.filter((page) => !page.right || may(page.right));
   const links = pages.map((page) => h("a", { href: page.hash }, page.title));
   const [main, server, banner] = [h("main"), div(""), div("banner")];
@@ -87,18 +118,23 @@ function showConsole(me) {
       h("nav", {}, links),
       server,
       div("user", me.name),
-      button("Sign out", () => signOut(me, (failure) => main.prepend(failure))),
+      button("Sign out", () => signOut(me, (...failure) => fill(signingOut, failure))),
     ),
     banner,
+    signingOut,
+    reports,
     main,
   );
   watchServer(server, banner);
+  let visit = new AbortController();
 
   function route() {
     const page = pages.find((it) => it.hash === location.hash) ?? pages[0];
     links.forEach((link) => (link.ariaCurrent = link.hash === page.hash ? "page" : null));
     document.title = `${page.title} · Latchkey`;
-    fill(main, page.build(context));
+    visit.abort();
+    visit = new AbortController();
+    fill(main, page.build({ ...context, onPage: AbortSignal.any([signal, visit.signal]) }));
     focusFirstField();
   }
 
@@ -108,11 +144,13 @@ function showConsole(me) {
     focusFirstField();
   }
 
+  signedIn.abort();
   signedIn = new AbortController();
   const { signal } = signedIn;
   addEventListener("hashchange", route, { signal });
   addEventListener("keydown", onKey, { signal });
   addEventListener("unauthorized", (event) => turnAway(event.detail), { signal });
+  watchSignIn(context, main, signal);
   route();
 }
 
@@ -121,6 +159,7 @@ function turnAway(problem) {
 }
 
 function start() {
+  tabs.postMessage("started");
   return get("/v1/whoami").then(showConsole, turnAway);
 }
 

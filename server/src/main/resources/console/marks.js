@@ -1,55 +1,88 @@
 // Revoking and locking, and saying what that achieved.
 
-import { postOnce } from "./api.js";
-import { button, div, field, fill, form, h, hint, notice, submit } from "./dom.js";
+import { get, pause, postOnce } from "./api.js";
+import { button, div, field, fill, form, h, hint, NOT_BLANK, notice, submit } from "./dom.js";
+
+/** A connected region has a mark within 2 s. */
+const REACH_TRIES = 10;
+const REACH_PAUSE_MS = 300;
+
+async function reachOf(index) {
+  for (let tries = 1; ; tries++) {
+    const regions = await get("/console/reach", { index });
+    if (tries === REACH_TRIES || regions.every((it) => it.state !== "pending")) {
+      return regions.map((it) => notice(it.state === "enforced" ? "good" : "warn", it.text));
+    }
+    await pause(REACH_PAUSE_MS);
+  }
+}
+
+/** Writes a mark. Its card names it, and stays on every page until it is dismissed. */
+function markCard(choice, mark, aftermath) {
+  const outcome = div("");
+  const dismiss = button("Dismiss", () => card.remove());
+  const card = h(
+    "section",
+    { className: "card", ariaLabel: choice },
+    h("h2", {}, choice),
+    hint(mark.reason),
+    outcome,
+  );
+  const tell = (...children) => fill(outcome, ...children, div("bar", dismiss));
+
+  function tellSuccess({ outcome, region, index }) {
+    if (outcome === "local") {
+      const text = `Locked in ${region} only, until the lock can be saved for all regions.`;
+      return tell(notice("warn", text), aftermath(mark));
+    }
+    const reach = div("", hint("Asking the regions…"));
+    tell(hint(`It is saved at index ${index}.`), reach, aftermath(mark, index));
+    reachOf(index)
+      .catch((problem) => notice("warn", `Where it is enforced is unknown. ${problem.message}`))
+      .then((lines) => fill(reach, lines));
+  }
+
+  /** Once an attempt is in doubt, a refusal speaks only for itself. */
+  async function write(path, idInDoubt) {
+    const id = idInDoubt ?? crypto.randomUUID();
+    fill(outcome, notice("warn", "Waiting for the server. It may apply even if no answer comes."));
+    try {
+      tellSuccess(await postOnce(path, { request_id: id, marks: [mark] }));
+    } catch (problem) {
+      if (idInDoubt || problem.inDoubt) {
+        return tell(
+          notice("warn", `Unknown: it may or may not apply. ${problem.message}`),
+          button("Ask again", () => write(path, id), "primary"),
+        );
+      }
+      tell(
+        notice("bad", `Refused: nothing has changed. ${problem.message}`),
+        problem.code === "no_majority" &&
+          mark.kind === "lock" &&
+          button("Lock in this region only", () => write("/v1/local-marks"), "primary"),
+      );
+    }
+  }
+
+  write("/v1/marks");
+  return card;
+}
 
 /**
  * Opens a dialog that writes one mark.
  *
  * @param choices marks, by their descriptions
- * @param onSaved gets the mark's description, the mark and its index
+ * @param reports where its card goes
+ * @param aftermath from a mark that is in force, and its index if it has one, to more for its card
  */
-export function askForMark(choices, onSaved) {
-  const outcome = div("");
-  const close = () => dialog.close();
-  const finish = (...children) => fill(dialog, ...children, button("Close", close));
-
-  /** Once an attempt is in doubt, a refusal speaks only for itself. */
-  async function write(path, choice, request, wasInDoubt = false) {
-    try {
-      const reply = await postOnce(path, request);
-      if (reply.outcome === "local") {
-        finish(
-          notice(
-            "warn",
-            `Locked in ${reply.region} only, until the lock can be saved for all regions.`,
-          ),
-        );
-      } else {
-        close();
-        onSaved(choice, request.marks[0], reply.index);
-      }
-    } catch (problem) {
-      if (wasInDoubt || problem.inDoubt) {
-        finish(
-          notice("warn", `Unknown: it may or may not apply. ${problem.message}`),
-          form("bar", () => write(path, choice, request, true), submit("Ask again")),
-        );
-        return;
-      }
-      const lockHere = () => write("/v1/local-marks", choice, requestFor(request.marks[0]));
-      const canLockHere = problem.code === "no_majority" && request.marks[0].kind === "lock";
-      fill(
-        outcome,
-        notice("bad", `Refused: nothing has changed. ${problem.message}`),
-        canLockHere && form("bar", lockHere, submit("Lock in this region only")),
-      );
-    }
+export function askForMark(choices, reports, aftermath) {
+  function confirm({ choice, reason }) {
+    dialog.close();
+    reports.prepend(markCard(choice, { ...choices[choice], reason }, aftermath));
+    scrollTo(0, 0);
   }
 
-  const requestFor = (mark) => ({ request_id: crypto.randomUUID(), marks: [mark] });
-  const confirm = ({ choice, reason }) =>
-    write("/v1/marks", choice, requestFor({ ...choices[choice], reason }));
+  const close = () => dialog.close();
   const dialog = h(
     "dialog",
     { ariaLabel: "Revoke or lock", onclose: () => dialog.remove() },
@@ -65,10 +98,9 @@ export function askForMark(choices, onSaved) {
         { name: "choice", ariaLabel: "Action" },
         Object.keys(choices).map((text) => h("option", { value: text }, text)),
       ),
-      field("Reason, for the audit log", "reason", { required: true, maxLength: 1000 }),
+      field("Reason, for the audit log", "reason", { ...NOT_BLANK, maxLength: 1000 }),
       div("bar", submit("Confirm"), button("Cancel", close)),
     ),
-    outcome,
   );
   document.body.append(dialog);
   dialog.showModal();

@@ -1,6 +1,6 @@
 // Every region's state and time to its ceiling, as this server sees them.
 
-import { get } from "./api.js";
+import { get, serverNowMs } from "./api.js";
 import { badge, div, duration, fill, h, hint, mono, notice, repeat, table, utc } from "./dom.js";
 
 const PROCESSES = {
@@ -43,7 +43,7 @@ export function regionsPage() {
       fill(
         place,
         hint(
-          `As ${cluster.seen_from} saw them at ${utc(Date.now())}. A region that is cut off serves until its ceiling.`,
+          `As ${cluster.seen_from} saw them at ${utc(serverNowMs())}. A region that is cut off serves until its ceiling.`,
         ),
         cluster.can_save === false &&
           notice("warn", "No revocation can be saved through this server now."),

@@ -1,6 +1,6 @@
 // Asking for a role for a time, and deciding what others ask for.
 
-import { get, postOnce, untilShown } from "./api.js";
+import { get, pause, postOnce, untilShown } from "./api.js";
 import {
   badge,
   div,
@@ -11,10 +11,14 @@ import {
   hint,
   listing,
   mono,
+  NOT_BLANK,
   notice,
   submit,
   utc,
 } from "./dom.js";
+
+/** Longer than the gap in a double click. */
+const SETTLE_MS = 700;
 
 const COLUMNS = {
   User: (it) => mono(it.user),
@@ -26,37 +30,50 @@ const COLUMNS = {
   Until: (it) => it.until && utc(it.until),
 };
 
-export function requestsPage({ me, devices }) {
-  const [asking, outcome, results] = [div(""), div(""), div("")];
+export function requestsPage({ me }) {
+  const [page, asking, outcome, results] = [div(""), div(""), div(""), div("")];
+  let requests = [];
+
+  /** The page takes no click until it has stood still, or a second one would hit another row. */
+  async function send(path, fields, done) {
+    if (page.ariaBusy) return;
+    page.ariaBusy = "true";
+    fill(outcome, await outcomeOf(path, fields, done));
+    await pause(SETTLE_MS);
+    page.ariaBusy = null;
+  }
 
   /** Once an attempt is in doubt, only a success under the same request id settles it. */
-  async function send(path, fields, done) {
+  async function outcomeOf(path, fields, done) {
     const request = { request_id: crypto.randomUUID(), ...fields };
     try {
-      await untilShown(await postOnce(path, request));
-      fill(outcome, notice("good", done));
+      await postOnce(path, request).then(untilShown).finally(show);
+      return notice("good", done());
     } catch (problem) {
-      fill(
-        outcome,
-        problem.inDoubt || fields.request_id
-          ? [
-              notice("warn", `Unknown: it may or may not apply. ${problem.message}`),
-              form("bar", () => send(path, request, done), submit("Ask again")),
-            ]
-          : notice("bad", `Refused: nothing has changed. ${problem.message}`),
-      );
+      return problem.inDoubt || fields.request_id
+        ? [
+            notice("warn", `Unknown: it may or may not apply. ${problem.message}`),
+            form("bar", () => send(path, request, done), submit("Ask again")),
+          ]
+        : notice("bad", `Refused: nothing has changed. ${problem.message}`);
     }
-    await show();
   }
 
   function actions({ id, user, state, you_may_approve }) {
+    const own = user === me.name;
+    const pending = state === "pending";
+    const done = (verb) =>
+      pending && verb !== "approved" && requests.some((it) => it.id === id && it.state === "ended")
+        ? "The request had been approved meanwhile. You have ended it."
+        : `You ${verb} ${own ? "your" : `${user}'s`} request.`;
     const action = (text, path, verb) =>
-      form("", () => send(path, { id }, `You ${verb} ${user}'s request.`), h("button", {}, text));
+      form("", () => send(path, { id }, () => done(verb)), h("button", {}, text));
     return div(
       "actions",
-      state === "pending" && you_may_approve && action("Approve", "/v1/approvals", "approved"),
-      state === "pending" && action("Deny", "/v1/denials", "denied"),
-      state === "approved" && action("End now", "/v1/denials", "ended"),
+      pending && you_may_approve && action("Approve", "/v1/approvals", "approved"),
+      pending && own && action("Withdraw", "/v1/denials", "withdrew"),
+      pending && !own && action("Deny", "/v1/denials", "denied"),
+      ["approved", "suspended"].includes(state) && action("End now", "/v1/denials", "ended"),
     );
   }
 
@@ -65,16 +82,18 @@ export function requestsPage({ me, devices }) {
     const place = div("");
     fill(results, place);
     return listing(place, { ...COLUMNS, Action: actions }, async () => {
-      const { requests } = await get("/v1/requests");
-      const held = requests.filter((it) => it.user === me.name && it.state === "approved");
-      devices.noteApprovals(held.map((it) => it.id));
+      ({ requests } = await get("/v1/requests"));
       return { rows: requests, missing: [] };
     });
   }
 
-  function ask(values) {
-    const names = values.devices.split(/[\s,]+/).filter(Boolean);
-    return send("/v1/role-requests", { ...values, devices: names }, "Your request is saved.");
+  function ask(values, filledIn) {
+    const devices = values.devices.split(/[\s,]+/).filter(Boolean);
+    const duration = values.duration.toLowerCase();
+    return send("/v1/role-requests", { ...values, devices, duration }, () => {
+      filledIn.reset();
+      return "Your request is saved.";
+    });
   }
 
   function offer({ grants }) {
@@ -87,7 +106,7 @@ export function requestsPage({ me, devices }) {
       h("label", {}, "Role", h("select", { name: "role" }, options)),
       field("Devices", "devices", { required: true, placeholder: "core-1 core-2" }),
       field("Duration", "duration", { required: true, placeholder: "such as 2h" }),
-      field("Reason", "reason", { required: true }),
+      field("Reason", "reason", NOT_BLANK),
       submit("Request"),
     );
   }
@@ -97,5 +116,6 @@ export function requestsPage({ me, devices }) {
     .then((content) => fill(asking, content));
   show();
   const refresh = form("bar", show, h("button", {}, "Refresh"));
-  return [h("h1", {}, "Requests"), asking, outcome, results, refresh];
+  fill(page, h("h1", {}, "Requests"), asking, outcome, results, refresh);
+  return page;
 }

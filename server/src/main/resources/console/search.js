@@ -5,7 +5,6 @@ import { get } from "./api.js";
 export class Devices {
   #entries = [];
   #loading;
-  #approvals = "";
 
   get count() {
     return this.#entries.length;
@@ -20,10 +19,13 @@ export class Devices {
     return this.#loading;
   }
 
-  /** If the user's approved requests have changed, the next load reads the devices again. */
-  noteApprovals(ids) {
-    if (this.#approvals !== ids.join()) this.#loading = undefined;
-    this.#approvals = ids.join();
+  /** The next load reads them again. */
+  forget() {
+    this.#loading = undefined;
+  }
+
+  has(name) {
+    return this.#entries.some(({ key }) => key === name.toLowerCase());
   }
 
   async #read() {

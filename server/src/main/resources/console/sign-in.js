@@ -4,6 +4,7 @@ import { get, post, postOnce } from "./api.js";
 import { button, div, field, fill, form, h, notice, submit } from "./dom.js";
 
 const ATTEMPT = "latchkey-sso-attempt";
+const PROVIDER_PATIENCE_MS = 40_000;
 
 async function beginSignOn() {
   const begun = await post("/v1/sso/attempts", { redirect_uri: `${location.origin}/` });
@@ -19,13 +20,15 @@ export async function finishSignOn() {
   sessionStorage.removeItem(ATTEMPT);
   history.replaceState(null, "", "/");
   if (!attempt) throw new Error("That sign-on did not begin in this tab. Begin again.");
-  const { proof } = await post("/v1/sso/proofs", { attempt, response });
+  const { proof } = await post("/v1/sso/proofs", { attempt, response }, PROVIDER_PATIENCE_MS);
   await postOnce("/v1/sign-ins", { proof });
 }
 
 export function signInPage(onSignedIn, firstNotice) {
   const outcome = div("", firstNotice);
   const tell = (problem) => fill(outcome, notice("bad", problem.message));
+  const signIn = ({ code, ...others }) =>
+    postOnce("/v1/sign-ins", { ...others, code: code.replace(/\s/g, "") }).then(onSignedIn, tell);
   const signOn = div("stack");
   get("/console/options").then(({ sso }) => {
     if (sso)
@@ -41,7 +44,7 @@ export function signInPage(onSignedIn, firstNotice) {
     outcome,
     form(
       "stack",
-      (values) => postOnce("/v1/sign-ins", values).then(onSignedIn, tell),
+      signIn,
       field("User", "user", { required: true, autocomplete: "username" }),
       field("Password", "password", {
         required: true,

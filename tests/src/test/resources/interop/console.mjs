@@ -12,6 +12,7 @@ const server = new URL(lab.regions.find((it) => it.name === "west").servers[0].a
 const [engineer, responder] = lab.engineers;
 const ORIGIN = "https://console.test";
 const ROUTER = "west-nxos-0";
+const HOST = "west-linux-0";
 const MARKUP = "<b>bold</b>";
 
 const input = createInterface({ input: process.stdin });
@@ -30,11 +31,14 @@ const browser = await chromium.launch({
 });
 const scriptErrors = [];
 
-async function visit() {
-  const context = await browser.newContext({
-    ignoreHTTPSErrors: true,
-    permissions: ["clipboard-read", "clipboard-write"],
-  });
+/** In a browser of its own, or in another tab beside this page. */
+async function visit(beside) {
+  const context =
+    beside?.context() ??
+    (await browser.newContext({
+      ignoreHTTPSErrors: true,
+      permissions: ["clipboard-read", "clipboard-write"],
+    }));
   context.setDefaultTimeout(60_000);
   const page = await context.newPage();
   page.on("pageerror", (error) => scriptErrors.push(error.stack));
@@ -65,9 +69,9 @@ async function open(page, name) {
 }
 
 async function signIn(page, { name, password }) {
-  await page.getByLabel("User").fill(name);
+  await page.getByLabel("User").fill(`${name} `);
   await page.getByLabel("Password").fill(password);
-  await page.getByLabel("Code").fill(await ask("code", name));
+  await page.getByLabel("Code").fill((await ask("code", name)).replace(/^.../, "$& "));
   await page.keyboard.press("Enter");
 }
 
@@ -77,6 +81,45 @@ async function mint(page, device) {
   await page.keyboard.press("Enter");
   const read = (name) => page.getByRole("group", { name }).locator("code").textContent();
   return { user: await read("name"), token: await read("token") };
+}
+
+async function signOn(page, subject) {
+  await press(page, "Use single sign-on");
+  await page.getByLabel("Subject").fill(subject);
+  await page.keyboard.press("Enter");
+  await page.locator(".user").waitFor();
+}
+
+async function isInSight(page, locator) {
+  const { x, y, width, height } = await locator.boundingBox();
+  const screen = page.viewportSize();
+  return x >= 0 && y >= -1 && x + width <= screen.width && y + height <= screen.height + 1;
+}
+
+async function confirmMark(desk, place, choice) {
+  await press(place, "Revoke or lock");
+  await desk.getByLabel("Action").selectOption(choice);
+  await desk.getByLabel("Reason").fill("A lost laptop");
+  await press(desk, "Confirm");
+  return desk.getByRole("region", { name: choice });
+}
+
+/** Gives the number of requests that the page sends, if each redrawn button is clicked at once. */
+async function clickImpatiently(page, text, path, done) {
+  let sent = 0;
+  page.on("request", (it) => it.url().endsWith(path) && sent++);
+  await page.locator("[aria-busy]").first().waitFor({ state: "detached" });
+  await page.evaluate((text) => {
+    const click = () =>
+      [...document.querySelectorAll("button")].findLast((it) => it.textContent === text)?.click();
+    window.impatience = new MutationObserver(() => setTimeout(click));
+    impatience.observe(document.querySelector("main"), { childList: true, subtree: true });
+    click();
+  }, text);
+  await sees(page, done);
+  await page.locator("[aria-busy]").first().waitFor({ state: "detached" });
+  await page.evaluate(() => impatience.disconnect());
+  return sent;
 }
 
 /** Prints the times, and sets no limit on them. */
@@ -125,8 +168,16 @@ async function anEngineerLogsIn(page) {
     await page.getByRole("link", { name: "SSH" }).getAttribute("href"),
     `ssh://${encodeURIComponent(user)}@${ROUTER}`,
   );
+  await page.evaluate(() => dispatchEvent(new Event("focus")));
+  await sees(page, "The token has been used");
   await page.keyboard.type("/west");
+  await sees(page, "The first 14 are listed");
   assert.equal(await page.getByRole("combobox").inputValue(), "west");
+  await page.setViewportSize({ width: 390, height: 400 });
+  for (let i = 0; i < 13; i++) await page.keyboard.press("ArrowDown");
+  assert.ok(await isInSight(page, page.getByRole("option", { selected: true })));
+  await page.getByRole("option").last().click();
+  assert.ok(await isInSight(page, page.getByRole("group", { name: "token" })));
   await picture(page, "connect");
   assert.deepEqual(await page.locator("nav a").allTextContents(), [
     "Connect",
@@ -169,33 +220,58 @@ async function aResponderRevokes(page, user) {
   assert.deepEqual(Object.keys(await (await reply).json()), ["id", "expires_at"]);
   await open(page, "Logins");
   await press(page.getByRole("row").filter({ hasText: user }), "Revoke or lock");
+  await page.getByLabel("Reason").fill("  ");
+  assert.equal(await page.getByLabel("Reason").evaluate((it) => it.checkValidity()), false);
   await page.getByLabel("Reason").fill("A lost laptop");
   await picture(page, "revoke");
   await press(page, "Confirm");
   await sees(page, "saved at index");
   await page.getByRole("cell", { name: "revoked" }).waitFor();
+  await sees(page, "east: enforced.");
   await picture(page, "logins");
+  await press(page, "Dismiss");
   await ask("await answer", user, ROUTER, "show version", "no (revoked)");
 
-  assert.equal(await ask("run", user, ROUTER, `show ${MARKUP}`), "no (revoked)");
+  assert.equal(await ask("run", user, ROUTER, `show ${MARKUP}\u202e`), "no (revoked)");
   await ask("await record", MARKUP);
   await open(page, "Audit");
-  await page.getByLabel("User").fill(engineer.name);
+  await page.getByLabel("User").fill(` ${engineer.name}`);
   await page.getByLabel("Command").fill("^show <b>");
-  await page.getByLabel("Outcome").fill("not_ok");
+  await page.getByLabel("Outcome").fill("denied");
   await press(page, "Search");
-  await sees(page, MARKUP);
+  await sees(page, `${MARKUP}\\u202e`);
   await picture(page, "audit");
+
+  await open(page, "Account");
+  await page.setViewportSize({ width: 360, height: 720 });
+  assert.equal(await page.locator("nav").evaluate((it) => it.scrollWidth - it.clientWidth), 0);
+  await page.setViewportSize({ width: 1280, height: 720 });
+  await open(page, "Audit");
+  assert.equal(await page.getByLabel("User").inputValue(), engineer.name);
+  for (const name of ["Command", "Outcome"]) await page.getByLabel(name).clear();
+  await page.getByLabel("Event").fill("mark");
+  await press(page, "Search");
+  await page.getByRole("cell", { name: responder.name, exact: true }).waitFor();
+  await page.locator("[data-heading=About]", { hasText: engineer.name }).waitFor();
 }
 
-async function aRoleIsLentAndTakenBack(page, desk) {
+async function aRoleIsLentAndTakenBack(page, desk, tia) {
+  await open(tia, "Requests");
+  await tia.getByLabel("Devices").fill(HOST);
+  await tia.getByLabel("Duration").fill("1H ");
+  await tia.getByLabel("Reason").fill("CHG-4712");
+  assert.equal(await clickImpatiently(tia, "Request", "/role-requests", "request is saved"), 1);
+  await tia.getByRole("button", { name: "Withdraw" }).waitFor();
+  await open(tia, "Connect");
+  await sees(tia, "0 of 0 devices");
+
   await open(page, "Requests");
   await page.getByLabel("Devices").fill(ROUTER);
   await page.getByLabel("Duration").fill("5h");
   await page.getByLabel("Reason").fill(`CHG-4711 ${MARKUP}`);
   await press(page, "Request");
   await sees(page, "Refused: nothing has changed");
-  await page.locator("[aria-busy]").waitFor({ state: "detached" });
+  await page.locator("[aria-busy]").first().waitFor({ state: "detached" });
   await page.getByLabel("Duration").fill("2h");
   await press(page, "Request");
   await sees(page, "pending");
@@ -204,8 +280,12 @@ async function aRoleIsLentAndTakenBack(page, desk) {
 
   await open(desk, "Requests");
   await sees(desk, MARKUP);
+  await desk.setViewportSize({ width: 850, height: 720 });
+  assert.ok(await isInSight(desk, desk.getByRole("button", { name: "Deny" }).first()));
+  assert.equal(await clickImpatiently(desk, "Approve", "/approvals", "You approved tia's"), 1);
+  await tia.getByRole("option", { name: HOST }).waitFor();
   await press(desk, "Approve");
-  await desk.getByRole("cell", { name: "approved" }).waitFor();
+  await sees(desk, "You approved sam's request");
   await picture(desk, "approval");
   await open(page, "Connect");
   const { user, token } = await mint(page, ROUTER);
@@ -213,23 +293,57 @@ async function aRoleIsLentAndTakenBack(page, desk) {
   assert.equal(await ask("run", user, ROUTER, "configure terminal"), "yes");
   await press(desk, "End now");
   await sees(desk, "You ended sam's request");
+  await desk.getByRole("cell", { name: "ended" }).waitFor();
   await ask("await answer", user, ROUTER, "configure terminal", "no (rule)");
 }
 
-async function signOnAndOut(page, desk) {
-  await press(page, "Use single sign-on");
-  await page.getByLabel("Subject").fill("sam");
-  await page.keyboard.press("Enter");
+async function signOnAndOut(page, desk, tia) {
+  await signOn(page, "sam");
   await open(page, "Account");
   await page.getByRole("cell", { name: "read-only" }).waitFor();
   await picture(page, "grants");
-  await aRoleIsLentAndTakenBack(page, desk);
+  await aRoleIsLentAndTakenBack(page, desk, tia);
   await page.clock.setFixedTime(Date.now() + 3_600_000);
   await sees(page, "The token has expired");
+  const tab = await visit(page);
+  await tab.locator(".user").waitFor();
+  await page.route("**/v1/marks", (route) => route.abort());
+  await press(page, "Sign out");
+  await sees(page, "Try again");
+  await page.unroute("**/v1/marks");
   await press(page, "Sign out");
   await sees(page, "You are signed out");
+  await tab.getByLabel("Password").waitFor();
   assert.deepEqual(await page.context().cookies(ORIGIN), []);
   await ask("await record", '"logout"');
+}
+
+async function aLockSaysWhatItLeavesRunning(tia, desk) {
+  await tia.getByRole("option", { name: HOST }).click();
+  const read = (name) => tia.getByRole("group", { name }).locator("code").textContent();
+  assert.equal(await ask("log in", await read("name"), HOST, await read("token")), "yes");
+  await tia.getByRole("option", { name: HOST }).click();
+  await read("token");
+  await press(desk, "End now");
+  await sees(tia, "You no longer have a role");
+
+  await open(desk, "Logins");
+  const row = desk.getByRole("row").filter({ hasText: HOST });
+  await row.waitFor();
+  await desk.route("**/v1/status*", () => {});
+  await desk.route("**/v1/marks", (route) => route.abort());
+  const card = await confirmMark(desk, row, "Lock the user tia");
+  await open(desk, "Account");
+  await sees(desk, "This server does not answer");
+  await sees(card, "Unknown: it may or may not apply");
+  await sees(card, "A lost laptop");
+  await desk.unrouteAll({ behavior: "ignoreErrors" });
+  await press(card, "Ask again");
+  await sees(card, "End these shells there");
+  await card.getByRole("cell", { name: HOST }).waitFor();
+  await picture(desk, "lock");
+  await press(card, "Dismiss");
+  await tia.getByRole("alert").filter({ hasText: "locked" }).waitFor();
 }
 
 async function bothWorkInsideACut(page, desk) {
@@ -244,14 +358,15 @@ async function bothWorkInsideACut(page, desk) {
   await picture(desk, "regions");
   await open(desk, "Logins");
   await sees(desk, "Rows may be missing from");
-  await press(desk.getByRole("row").filter({ hasText: "west-ios-0" }), "Revoke or lock");
-  await desk.getByLabel("Action").selectOption(`Lock the user ${engineer.name}`);
-  await desk.getByLabel("Reason").fill("A lost laptop");
-  await press(desk, "Confirm");
-  await sees(desk, "Refused: nothing has changed");
-  await press(desk, "Lock in this region only");
-  await sees(desk, "Locked in west only");
-  await page.getByRole("combobox").press("Enter");
+  const row = desk.getByRole("main").getByRole("row").filter({ hasText: "west-ios-0" });
+  await sees(await confirmMark(desk, row, "Lock the device west-ios-0"), "Refused: nothing");
+  const card = await confirmMark(desk, row, `Lock the user ${engineer.name}`);
+  await sees(card, "Refused: nothing has changed");
+  const sent = desk.waitForRequest("**/v1/local-marks");
+  await press(card, "Lock in this region only");
+  assert.equal((await sent).postDataJSON().marks[0].principal, engineer.name);
+  await sees(card, "Locked in west only");
+  await row.getByText(/revoked|barred/).waitFor();
   await page.getByRole("alert").filter({ hasText: "locked" }).waitFor();
 }
 
@@ -261,7 +376,10 @@ try {
   const user = await anEngineerLogsIn(page);
   await onlyTheConsoleCanUseTheCookie(page);
   await aResponderRevokes(desk, user);
-  await signOnAndOut(await visit(), desk);
+  const tia = await visit();
+  await signOn(tia, "tia");
+  await signOnAndOut(await visit(), desk, tia);
+  await aLockSaysWhatItLeavesRunning(tia, desk);
   await bothWorkInsideACut(page, desk);
   assert.deepEqual(scriptErrors, []);
 } catch (failure) {

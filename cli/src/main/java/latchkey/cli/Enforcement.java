@@ -14,11 +14,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import latchkey.api.ClusterReply;
 import latchkey.api.LineSpec;
 import latchkey.api.LoginsQuery;
 import latchkey.api.LoginsReply;
 import latchkey.api.MarkSpec;
+import latchkey.api.Reach;
 import latchkey.api.SubjectKind;
 import latchkey.client.Client;
 import latchkey.client.ProblemException;
@@ -35,42 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 record Enforcement(
     List<Reach> regions, List<String> canSignInAgain, @Nullable LoginsReply unstoppable) {
-  /**
-   * @param state {@code enforced}, {@code pending} or {@code cut}
-   * @param behind servers that are not known to have the marks
-   */
-  record Reach(String region, String state, List<String> behind) {
-    static Reach of(ClusterReply.Region region, long index) {
-      List<ClusterReply.Node> behind =
-          region.processes().stream()
-              .filter(node -> node.role().equals("server") && lacks(node.markIndex(), index))
-              .toList();
-      List<String> ids = behind.stream().map(ClusterReply.Node::id).toList();
-      if (lacks(region.markIndex(), index)) {
-        return new Reach(region.name(), region.state().equals("current") ? "pending" : "cut", ids);
-      }
-      boolean serving = behind.stream().anyMatch(node -> !node.state().equals("unreachable"));
-      return new Reach(region.name(), serving ? "pending" : "enforced", ids);
-    }
-
-    private static boolean lacks(@Nullable Long held, long index) {
-      return held == null || held < index;
-    }
-
-    String describe() {
-      String names = String.join(", ", behind);
-      return switch (state) {
-        case "enforced" ->
-            behind.isEmpty()
-                ? "enforced"
-                : "enforced. Silent, and refusing once their leases end: " + names;
-        case "pending" -> "not yet enforced" + (behind.isEmpty() ? "" : " by " + names);
-        default ->
-            "cut off or down. It may serve without the mark until it heals or reaches the ceiling";
-      };
-    }
-  }
-
   /** A connected region has a mark within 2 s (P6). */
   private static final long PATIENCE_NS = SECONDS.toNanos(3);
 
@@ -97,7 +61,7 @@ record Enforcement(
 
   String describe() {
     var lines = new ArrayList<String>();
-    regions.forEach(reach -> lines.add(reach.region() + ": " + reach.describe() + "."));
+    regions.forEach(reach -> lines.add(reach.sentence()));
     if (unstoppable == null) {
       lines.add("The shells that this cannot stop are unknown: listing them needs the right read.");
     } else {

@@ -36,10 +36,11 @@ class ConsoleIT {
           """
       principals:
         - {name: %s, kind: engineer, admin_rights: [read, revoke]}
+        - {name: tia, kind: engineer, sso: {issuer: "%2$s", subject: tia}}
         - {name: sam, kind: engineer, groups: [noc], sso: {issuer: "%s", subject: sam}}
       grants:
         - {name: noc, principal_groups: [noc], device_groups: ["*"], role: read-only}
-        - {name: night, principals: [sam], device_groups: ["*"], role: operator, on_request: {approvers: [%1$s], longest: 4h}}
+        - {name: night, principals: [sam, tia], device_groups: ["*"], role: operator, on_request: {approvers: [%1$s], longest: 4h}}
       """
               .formatted(lab.file().engineers().get(1).name(), provider.issuer());
       run("apply", "--lab", labDir(), Files.writeString(dir.resolve("estate.yaml"), estate));
@@ -74,7 +75,7 @@ class ConsoleIT {
     }
   }
 
-  private String answer(String[] words, Lab lab, TestFleet fleet) {
+  private String answer(String[] words, Lab lab, TestFleet fleet) throws Exception {
     return switch (words[0]) {
       case "code" ->
           lab.file().engineers().stream()
@@ -89,7 +90,11 @@ class ConsoleIT {
         lab.cut(words[1]);
         yield "";
       }
-      case "await answer" -> {
+      case "lab" -> {
+ run("lab", words[1], words[2], "--dir", labDir());
+ yield "";
+}
+case "await answer" -> {
         LabFile.Device device = fleet.device(words[2]);
         Patience.await(
             TestFleet.PATIENCE,

@@ -6,6 +6,8 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import latchkey.api.ClusterReply;
+import latchkey.api.Reach;
 import latchkey.audit.ClusterSearch;
 import latchkey.audit.Holding;
 import latchkey.model.Refused;
@@ -25,7 +27,8 @@ record StatusEndpoints(
   List<Endpoint> all() {
     return List.of(
         Endpoint.get("/v1/status", _ -> completedFuture(status())),
-        Endpoint.get("/v1/cluster", this::cluster),
+        Endpoint.get("/v1/cluster", call -> cluster(call).thenApply(Bodies::reply)),
+        Endpoint.get("/console/reach", this::reach),
         Endpoint.get("/healthz", _ -> completedFuture(Reply.text("alive\n"))),
         Endpoint.get("/readyz", _ -> completedFuture(readiness())),
         Endpoint.get("/metrics", _ -> completedFuture(Reply.text(Series.scrape(metrics)))));
@@ -52,23 +55,38 @@ record StatusEndpoints(
     return Reply.text(standing.label() + "\n");
   }
 
-  private CompletableFuture<Reply> cluster(Call call) {
+  /** What {@code latchkey revoke} says of each region. */
+  private CompletableFuture<Reply> reach(Call call) {
+    String given = String.join(",", call.query().getOrDefault("index", List.of()));
+    if (!given.matches("[0-9]{1,18}")) {
+      throw Refused.invalid("'index' is that of a saved mark.");
+    }
+    return cluster(call)
+        .thenApply(
+            cluster ->
+                Bodies.reply(
+                    cluster.regions().stream()
+                        .map(region -> Reach.of(region, Long.parseLong(given)))
+                        .map(it -> Map.of("state", it.state(), "text", it.sentence()))
+                        .toList()));
+  }
+
+  private CompletableFuture<ClusterReply> cluster(Call call) {
     return broker
         .bearers()
         .judge(call.bearer())
         .thenCompose(_ -> broker.survey().thenCombineAsync(holders(), this::picture));
   }
 
-  private Reply picture(Survey survey, Map<String, Holding> holders) {
-    return Bodies.reply(
-        new ClusterPicture(
-                broker.layout(),
-                broker.settings(),
-                broker.view().level(),
-                survey,
-                holders,
-                broker.timeMs())
-            .seenFrom(processId, broker.region(), broker.audit().room()));
+  private ClusterReply picture(Survey survey, Map<String, Holding> holders) {
+    return new ClusterPicture(
+            broker.layout(),
+            broker.settings(),
+            broker.view().level(),
+            survey,
+            holders,
+            broker.timeMs())
+        .seenFrom(processId, broker.region(), broker.audit().room());
   }
 
   private CompletableFuture<Map<String, Holding>> holders() {
