@@ -49,6 +49,7 @@ NEEDS = {
     "MovingIT": Need(8, 75),
     "UserCommandsIT": Need(8, 75),
     "RestoreIT": Need(8, 160),
+    "EveryKindIT": Need(4, 300),
     "JdkTlsIT": Need(8, 60),
     "InteropIT": Need(8, 60),
     "ConsoleIT": Need(8, 100),

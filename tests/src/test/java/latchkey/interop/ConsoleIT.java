@@ -91,10 +91,10 @@ class ConsoleIT {
         yield "";
       }
       case "lab" -> {
- run("lab", words[1], words[2], "--dir", labDir());
- yield "";
-}
-case "await answer" -> {
+        run("lab", words[1], words[2], "--dir", labDir());
+        yield "";
+      }
+      case "await answer" -> {
         LabFile.Device device = fleet.device(words[2]);
         Patience.await(
             TestFleet.PATIENCE,

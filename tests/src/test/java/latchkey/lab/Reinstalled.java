@@ -10,7 +10,7 @@ public final class Reinstalled {
   private Reinstalled() {}
 
   /** {@link Lab#start} still starts the other release. */
-  public static void start(Path dir, List<String> ids) throws IOException {
+  public static void start(Path dir, List<String> ids, String... options) throws IOException {
     var folder = new LabFolder(dir);
     Plan plan = Plan.read(folder);
     for (String id : ids) {
@@ -20,6 +20,7 @@ public final class Reinstalled {
           .filter(flag -> flag.startsWith("-XX:ActiveProcessorCount"))
           .forEach(command::add);
       command.addAll(planned.subList(planned.indexOf(Main.class.getName()), planned.size()));
+      command.addAll(List.of(options));
       new Processes(folder).launch(id, command);
     }
   }
