@@ -9,6 +9,7 @@
 | `noc` and `NOC` overwrote each other, and a filter could not span lines | They are joined, and white space between parts is dropped | `IdentityIT` |
 | A provider that took 4 s had "refused" | It has 10 s. After `no_provider` the client reports that, and not the next server's `invalid_grant` | `IdentityIT` |
 | A field that is never used stopped sign-ons | Only five fields of discovery, and `id_token`, are read | `IdentityIT` |
+| A region that had missed a restore doubted every later sign-on | A sign-on's serial shows its identity, as a sign-in's shows its password | `SingleSignOnTest` |
 | Any request barred the help desk | Requests are no grants there, from level 6 | `ChangeWindowsTest` |
 | Others' requests refused a late denial | A denial is never late. Other steps conflict only by their own records | `EveryKindIT` |
 | One person's steps conflicted | From level 6 the directory counts the 20, and the author is only a premise | `PlansTest`, `ChangeWindowsTest` |

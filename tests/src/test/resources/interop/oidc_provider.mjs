@@ -26,6 +26,18 @@ const provider = new Provider(issuer, {
   pkce: { required: () => true },
 });
 
+// As real providers do, it bends fields that a client need not read, and is sometimes slow.
+let isCold = true;
+provider.use(async (context, next) => {
+  await next();
+  if (context.body?.jwks_uri) context.body.ui_locales_supported = ["en_GB"];
+  if (context.body?.id_token) {
+    context.body.refresh_token = "";
+    if (isCold) await new Promise((resume) => setTimeout(resume, 3500));
+    isCold = false;
+  }
+});
+
 async function logIn(request, response, query) {
   const accountId = query.get("subject");
   if (accountId === null) {

@@ -104,7 +104,7 @@ public record View(
         Eras.of(signIn.epoch()) > Eras.of(index)
             && signIn.keySerial() == 0
             && (marks.standings().get(Subject.principal(signIn.principal()).id()) != null
-                || hasAnotherPassword(signIn));
+                || hasOtherCredentials(signIn));
     return refusal == null && inDoubt ? Refusal.NO_LEASE : refusal;
   }
 
@@ -140,11 +140,12 @@ public record View(
     return hasARole ? null : Refusal.NO_ROLE;
   }
 
-  private boolean hasAnotherPassword(SignIn signIn) {
+  private boolean hasOtherCredentials(SignIn signIn) {
     Account account = estate.accounts().get(signIn.principal());
     return account != null
         && account.principal().kind() == Principal.Kind.ENGINEER
-        && account.enrolment().filter(signIn::wasMadeWith).isEmpty();
+        && account.enrolment().filter(signIn::wasMadeWith).isEmpty()
+        && account.principal().sso().filter(signIn::wasMadeAs).isEmpty();
   }
 
   /**

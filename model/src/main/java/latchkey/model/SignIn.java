@@ -39,6 +39,16 @@ public record SignIn(
     return serial == serialFor(enrolment, serial);
   }
 
+  /** The same for a single sign-on, and its identity. */
+  public static long serialFor(SsoIdentity identity, long random) {
+    long print = Digest.of(identity.issuer() + '\n' + identity.subject()).high();
+    return (random & ~ENROLMENT_BITS) | (print & ENROLMENT_BITS);
+  }
+
+  public boolean wasMadeAs(SsoIdentity identity) {
+    return serial == serialFor(identity, serial);
+  }
+
   /** Empty unless this cluster signed exactly this text. Says nothing of expiry or marks. */
   public static Optional<SignIn> verify(String credential, Keyring keyring) {
     return keyring.verify(Keyring.Purpose.SIGN_IN, credential).map(FORM::decode);

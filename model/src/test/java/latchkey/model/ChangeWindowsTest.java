@@ -124,7 +124,7 @@ class ChangeWindowsTest {
     put(as("bob").approve("q", NOW));
 
     edit(engineer("ann", "lab"));
-assertThat(as("ann").stateOf(estate.policy().grants().get("q"), NOW)).isEqualTo("suspended");
+    assertThat(as("ann").stateOf(estate.policy().grants().get("q"), NOW)).isEqualTo("suspended");
     assertThat(has("ann", "d1", NOW)).isFalse();
     edit(new Edit.RemoveGrant("night"), new Edit.RemoveRole("r"));
     assertThat(estate.policy().grants()).isEmpty();

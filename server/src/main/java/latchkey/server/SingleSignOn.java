@@ -153,7 +153,7 @@ public final class SingleSignOn {
                       name,
                       proof,
                       attempt,
-                      core.around.random().nextLong(),
+                      SignIn.serialFor(proof.identity(), core.around.random().nextLong()),
                       core.settings.signInLifetime().toMillis());
               return Refused.ifUndecided(
                   core.directory.propose(spend, SignIn.class), Refusal.NO_MAJORITY);

@@ -18,9 +18,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import latchkey.feed.View;
 import latchkey.model.Edit;
 import latchkey.model.Principal;
+import latchkey.model.Refusal;
+import latchkey.model.SignIn;
 import latchkey.model.SsoIdentity;
 import latchkey.model.Subject;
 import latchkey.simulation.world.Attempt;
@@ -172,6 +176,42 @@ class SingleSignOnTest {
     west.logIn(heir, ROUTER);
     var page = new Desk(west.server(), heir.credential(), west.server().audit()).ownLogins();
     assertThat(page.parts()).flatExtracting(it -> it.page().logins()).hasSize(1);
+  }
+
+  @Test
+  void aRegionThatMissedARestoreDoubtsOnlyTheSignOnsOfAnotherIdentity() {
+    World world = withErin(1);
+    var west = world.region(WEST);
+    View missed = west.server().view();
+    var recovery = new Recovery(west.server());
+    var backup = recovery.backUp();
+    world.directory().forEach(member -> member.wipe());
+    recovery.restore(backup, world.directory());
+    world.runFor(ofSeconds(30));
+    Function<String, Refusal> judged =
+        subject -> {
+          String credential =
+              SignOn.provenAt(west.server(), subject)
+                  .spendAt(west.server(), subject)
+                  .awaitYes()
+                  .credential();
+          return missed.againstUse(
+              SignIn.verify(credential, Population.KEYRING).orElseThrow(),
+              world.scheduler().wallMs());
+        };
+    assertThat(judged.apply("e-1")).isNull();
+    assertThat(
+            new Desk(west.server(), adminAt(west.server()), west.server().audit())
+                .apply(west.server().view().index(), engineer(ERIN, "e-2"))
+                .await())
+        .isEqualTo(SAVED);
+    assertThat(judged.apply("e-2")).isEqualTo(Refusal.NO_LEASE);
+  }
+
+  private static String adminAt(Server server) {
+    View view = server.view();
+    return new SignIn("admin", 1, 0, view.index(), Long.MAX_VALUE, view.saltAt(view.index()))
+        .credential(Population.KEYRING);
   }
 
   private static World withErin(long seed) {

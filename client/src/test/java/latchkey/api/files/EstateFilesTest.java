@@ -88,6 +88,16 @@ class EstateFilesTest {
   }
 
   @Test
+  void aBlankSiteWidensNoWindow() throws IOException {
+    String grant = "grants:\n- name: g\n  role: r\n  device_groups:\n  all_device_groups: [core]\n";
+
+    assertThat(errors("a.yaml", grant))
+        .singleElement()
+        .asString()
+        .contains("'device_groups' is blank");
+  }
+
+  @Test
   void aJobWhoseLastKeyWasDeletedFromItsFileIsRefused() throws IOException {
     String job = "principals:\n- name: j\n  keys:\n  kind: job\n";
 
