@@ -251,8 +251,8 @@ async function aResponderRevokes(page, user) {
   for (const name of ["Command", "Outcome"]) await page.getByLabel(name).clear();
   await page.getByLabel("Event").fill("mark");
   await press(page, "Search");
-  await page.getByRole("cell", { name: responder.name, exact: true }).waitFor();
-  await page.locator("[data-heading=About]", { hasText: engineer.name }).waitFor();
+  await page.getByRole("cell", { name: responder.name, exact: true }).first().waitFor();
+  await page.locator("[data-heading=About]", { hasText: engineer.name }).first().waitFor();
 }
 
 async function aRoleIsLentAndTakenBack(page, desk, tia) {

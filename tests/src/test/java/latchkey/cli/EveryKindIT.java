@@ -132,13 +132,13 @@ class EveryKindIT {
     Thread.sleep(LATE);
     long sentNanos = System.nanoTime();
     Thread.sleep(LATE);
-    for (KindCase it : cases) {
-      if (it.kind.undo().isEmpty()) {
-        it.send(it.kind.step(), Client.newRequestId(), sentNanos).saved();
-        it.awaitAt(desk);
-        continue;
-      }
-      it.save(it.kind.step());
+    desk.job("somebody-else", "");
+for (KindCase it : cases.stream().filter(each -> each.kind.undo().isEmpty()).toList()) {
+ it.send(it.kind.step(), Client.newRequestId(), sentNanos).saved();
+ it.awaitAt(desk);
+}
+for (KindCase it : cases.stream().filter(each -> !each.kind.undo().isEmpty()).toList()) {
+it.save(it.kind.step());
       it.kind.undo().forEach(it::save);
       assertThat(it.send(it.kind.step(), Client.newRequestId(), sentNanos).status())
           .as("a late %s", it)
