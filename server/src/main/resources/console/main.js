@@ -27,7 +27,7 @@ const WARNINGS = {
   unreachable: "This server does not answer. If that lasts, use another server.",
 };
 
-/** Aborted once the user is no longer signed in, which removes the frame's listeners. */
+/** Aborted when the user signs in or out, which removes the frame's listeners. */
 let signedIn = new AbortController();
 
 const WATCH_PAUSE_MS = 3000;
@@ -44,8 +44,11 @@ function focusFirstField() {
 
 function showSignIn(firstNotice) {
   signedIn.abort();
+  signedIn = new AbortController();
+  const follow = () => get("/v1/whoami").then(showConsole, () => {});
+  tabs.addEventListener("message", follow, { signal: signedIn.signal });
   document.title = "Sign in · Latchkey";
-  fill(document.body, signInPage(start, firstNotice));
+  fill(document.body, signInPage(() => start(), firstNotice));
   focusFirstField();
 }
 
@@ -158,9 +161,16 @@ function turnAway(problem) {
   showSignIn(problem.code !== "credential_required" && notice("bad", problem.message));
 }
 
-function start() {
+/** A new sign-in replaces the cookie, so none is offered while that may hold a live one. */
+async function start(failedSignOn) {
   tabs.postMessage("started");
-  return get("/v1/whoami").then(showConsole, turnAway);
+  try {
+    showConsole(await get("/v1/whoami"));
+  } catch (problem) {
+    if (problem.status === 401) return turnAway(failedSignOn ?? problem);
+    const again = button("Try again", () => start(failedSignOn));
+    fill(document.body, h("main", {}, notice("bad", problem.message), again));
+  }
 }
 
-finishSignOn().then(start, turnAway);
+finishSignOn().then(start, start);

@@ -306,6 +306,7 @@ async function signOnAndOut(page, desk, tia) {
   await page.clock.setFixedTime(Date.now() + 3_600_000);
   await sees(page, "The token has expired");
   const tab = await visit(page);
+  await tab.goto(`${ORIGIN}/?state=as-after-the-back-button`);
   await tab.locator(".user").waitFor();
   await page.route("**/v1/marks", (route) => route.abort());
   await press(page, "Sign out");
@@ -316,6 +317,9 @@ async function signOnAndOut(page, desk, tia) {
   await tab.getByLabel("Password").waitFor();
   assert.deepEqual(await page.context().cookies(ORIGIN), []);
   await ask("await record", '"logout"');
+  await press(page, "Use single sign-on");
+  await tab.locator(".user").waitFor();
+  await page.context().close();
 }
 
 async function aLockSaysWhatItLeavesRunning(tia, desk) {
@@ -328,6 +332,11 @@ async function aLockSaysWhatItLeavesRunning(tia, desk) {
   await sees(tia, "You no longer have a role");
 
   await open(desk, "Logins");
+  await desk.getByLabel("Device").fill("nowhere");
+  await press(desk, "Search");
+  await sees(desk, "There is no device nowhere");
+  await desk.getByLabel("Device").clear();
+  await press(desk, "Search");
   const row = desk.getByRole("row").filter({ hasText: HOST });
   await row.waitFor();
   await desk.route("**/v1/status*", () => {});
@@ -344,6 +353,20 @@ async function aLockSaysWhatItLeavesRunning(tia, desk) {
   await picture(desk, "lock");
   await press(card, "Dismiss");
   await tia.getByRole("alert").filter({ hasText: "locked" }).waitFor();
+}
+
+async function aLockNamesTheRegionThatLacksIt(desk) {
+  await ask("pause the stores", "east");
+  await open(desk, "Logins");
+  await desk.getByLabel("Device").fill("east-ios-0");
+  await press(desk, "Search");
+  const card = await confirmMark(desk, desk, "Lock the device east-ios-0");
+  await sees(card, "east: cut off or down");
+  await sees(card, "Rows may be missing from: east");
+  assert.equal(await card.getByText("There are none").count(), 0);
+  await press(card, "Dismiss");
+  await desk.getByLabel("Device").clear();
+  await press(desk, "Search");
 }
 
 async function bothWorkInsideACut(page, desk) {
@@ -380,6 +403,7 @@ try {
   await signOn(tia, "tia");
   await signOnAndOut(await visit(), desk, tia);
   await aLockSaysWhatItLeavesRunning(tia, desk);
+  await aLockNamesTheRegionThatLacksIt(desk);
   await bothWorkInsideACut(page, desk);
   assert.deepEqual(scriptErrors, []);
 } catch (failure) {

@@ -1,5 +1,8 @@
 package latchkey.cli;
 
+import latchkey.feed.Eras;
+import java.net.URI;
+import java.util.function.LongSupplier;
 import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -94,7 +97,7 @@ class EveryKindIT {
       operator.restoreDirectory(backup, dir.resolve("restored"));
       awaitEverywhere(made, transport, lab);
 
-      override(lab);
+      override(lab, transport);
       operator.run("status", "--lab", dir, "--wait", 120);
       awaitEverywhere(made, transport, lab);
     }
@@ -202,11 +205,14 @@ it.save(it.kind.step());
   }
 
   /** Two of the directory's three disks are lost. */
-  private void override(Lab lab) throws Exception {
+  private void override(Lab lab, HttpsTransport transport) throws Exception {
+LongSupplier oldestEra = () -> lab.file().servers().stream().map(it -> new Client(transport, List.of(URI.create(it.api())))).mapToLong(it -> Eras.of(it.status().join().markIndex())).min().orElseThrow();
+long era = oldestEra.getAsLong();
     List<String> ids = lab.file().regions().stream().map(it -> it.directory().id()).toList();
     lab.kill(ids, true);
     ids.subList(1, 3).forEach(id -> Folders.delete(dir.resolve(id).resolve("data")));
     lab.start(ids.subList(1, 3));
     Reinstalled.start(dir, ids.subList(0, 1), "--override-floor", "two disks are lost");
+Patience.await(TestFleet.PATIENCE, () -> oldestEra.getAsLong() > era, () -> "no new era");
   }
 }

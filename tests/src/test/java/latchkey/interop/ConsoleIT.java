@@ -75,7 +75,7 @@ class ConsoleIT {
     }
   }
 
-  private String answer(String[] words, Lab lab, TestFleet fleet) throws Exception {
+  private String answer(String[] words, Lab lab, TestFleet fleet) {
     return switch (words[0]) {
       case "code" ->
           lab.file().engineers().stream()
@@ -90,11 +90,11 @@ class ConsoleIT {
         lab.cut(words[1]);
         yield "";
       }
-      case "lab" -> {
-        run("lab", words[1], words[2], "--dir", labDir());
-        yield "";
-      }
-      case "await answer" -> {
+      case "pause the stores" -> {
+ lab.pause(lab.file().region(words[1]).stores().stream().map(it -> it.id()).toList());
+ yield "";
+}
+case "await answer" -> {
         LabFile.Device device = fleet.device(words[2]);
         Patience.await(
             TestFleet.PATIENCE,
