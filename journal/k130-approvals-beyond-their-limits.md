@@ -9,6 +9,8 @@
 | 112 requests in 15 s | A denial dropped the caller's oldest ended request, however new | None is dropped while it counts |
 | A blank `device_groups` meant every core router | It was not among the limits that may not be blank | It is |
 
+A model tester of the upgrade then found that an approval from before level 6 stayed unbound. The commit now dates each from its end and its length.
+
 Shortening running approvals by an edit was considered. The estate's editor has no time, and notices apply edits by another path, so the limit is applied where a grant is read.
 
 `device_groups: []` beside `all_device_groups` still means no further limit, because every export of 0.5.0 writes it so.

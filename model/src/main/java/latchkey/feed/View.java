@@ -26,6 +26,7 @@ import latchkey.model.Occasion;
 import latchkey.model.Policy;
 import latchkey.model.Principal;
 import latchkey.model.Refusal;
+import latchkey.model.Requests;
 import latchkey.model.Retirements;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
@@ -285,6 +286,7 @@ public record View(
         begins.test(Feature.HAND_OVER_BY_BOX)
             ? estate.with(Lineages.raised(estate, index + 1, to))
             : estate;
+    raised = begins.test(Feature.CHECKED_REQUESTS) ? Requests.withApprovalsDated(raised) : raised;
     return begins.test(Feature.WHOLE_LISTINGS)
         ? raised.with(raised.lineages().withTrueSuccessors())
         : raised;

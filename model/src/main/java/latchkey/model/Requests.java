@@ -98,7 +98,7 @@ public record Requests(Estate estate, Principal caller) {
           Refusal.CONFLICT, "The grant " + rule.name() + " no longer lets its author ask.");
     }
     long untilMs = Math.min(nowMs + of(asked).durationMs(), latestEndMs(rule, nowMs));
-    return decided(asked, State.APPROVED, nowMs, untilMs);
+    return decided(asked, State.APPROVED, caller.name(), nowMs, untilMs);
   }
 
   /** Also ends one that was approved. */
@@ -111,7 +111,7 @@ public record Requests(Estate estate, Principal caller) {
     if (!isOpen(asked, nowMs)) {
       throw decidedAlready(asked, nowMs);
     }
-    return decided(asked, State.DENIED, of(asked).approvedAtMs(), nowMs);
+    return decided(asked, State.DENIED, caller.name(), of(asked).approvedAtMs(), nowMs);
   }
 
   /** What a new request makes way for: anybody's that ended long ago, and the caller's oldest. */
@@ -174,6 +174,32 @@ public record Requests(Estate estate, Principal caller) {
     };
   }
 
+  /** Below level 6 an approval kept no time, so this works it out from its end. */
+  public static Estate withApprovalsDated(Estate estate) {
+    List<Grant> approved =
+        estate.policy().grants().values().stream()
+            .filter(it -> it.request().isPresent() && !it.lacksApproval())
+            .toList();
+    if (approved.isEmpty()) {
+      return estate;
+    }
+    var editor = new EstateEditor(estate);
+    for (Grant it : approved) {
+      AccessRequest old = of(it);
+      long untilMs = it.conditions().untilMs();
+      boolean wasCutShort = untilMs - old.durationMs() < old.requestedAtMs();
+      long lastsMs =
+          ruleOf(it, estate.policy().grants())
+              .filter(_ -> wasCutShort)
+              .map(Requests::longestMs)
+              .orElse(old.durationMs());
+      long atMs =
+          Math.clamp(untilMs - lastsMs, old.requestedAtMs(), old.requestedAtMs() + LAPSES_AFTER_MS);
+      editor.apply(new Edit.PutGrant(decided(it, State.APPROVED, old.decidedBy(), atMs, untilMs)));
+    }
+    return editor.done();
+  }
+
   /** Whoever next takes the name of one who has gone must inherit nothing. */
   static void tidy(Map<String, Grant> grants, Set<String> gone) {
     if (!gone.isEmpty()) {
@@ -229,7 +255,8 @@ public record Requests(Estate estate, Principal caller) {
     return isOwn(asked) || isAnApprover(asked) || Need.REVOKE.isMetBy(caller);
   }
 
-  private Grant decided(Grant asked, State state, long approvedAtMs, long untilMs) {
+  private static Grant decided(
+      Grant asked, State state, String by, long approvedAtMs, long untilMs) {
     AccessRequest old = of(asked);
     var request =
         new AccessRequest(
@@ -238,7 +265,7 @@ public record Requests(Estate estate, Principal caller) {
             old.durationMs(),
             old.requestedAtMs(),
             state,
-            caller.name(),
+            by,
             approvedAtMs);
     return grant(asked.name(), asked.role(), asked.principals(), asked.devices(), untilMs, request);
   }

@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
+import latchkey.feed.Delta;
+import latchkey.feed.Mirror;
 import latchkey.feed.Sample;
+import latchkey.feed.View;
 import latchkey.wire.Bytes;
+import latchkey.wire.Codec;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -257,6 +262,23 @@ class ChangeWindowsTest {
     edit(new Edit.RemovePrincipal("lead"), engineer("lead"));
     offer("lead");
     assertThat(as("lead").approve("q", NOW).lacksApproval()).isFalse();
+  }
+
+  @Test
+  void anApprovalFromBeforeLevelSixIsBoundFromItsCommit() {
+    offer("bob");
+    put(ask("q", NOW));
+    Codec<Grant> codec = Codec.of(Grant.class);
+    put(codec.decode(codec.encode(as("bob").approve("q", NOW + 7), 5), 5));
+    var mirror = new Mirror();
+    mirror.jumpTo(new View(1, 5, estate, Marks.NONE, Map.of()));
+    mirror.step(new Delta.Raised(6));
+    estate = mirror.view().estate();
+
+    put(rule("night", 5000, "bob"));
+
+    assertThat(Stream.of(5006, 5007).map(ms -> has("ann", "d1", NOW + ms)))
+        .containsExactly(true, false);
   }
 
   private static Edit desk(String name) {
