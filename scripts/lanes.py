@@ -75,6 +75,7 @@ NEEDS = {
     "WarmUpIT": Need(8, 25),
     "ReleasesAgreeIT": Need(4, 400),
     "PlantedBugsIT": Need(4, 50),
+    "every_ending": Need(4, 240),
     "lint": Need(4, 55),
 }
 
@@ -108,15 +109,23 @@ class Job:
 
 
 @dataclass(frozen=True)
-class KnownIssue(Job):
-    """A script in faults/ that is expected to fail. It exits 1 while its bug shows, and then 0."""
+class Script(Job):
+    """A script in faults/ that must exit 0."""
 
     @property
     def need(self) -> Need:
-        return ONE_SCRIPT
+        return NEEDS.get(self.name, ONE_SCRIPT)
 
     def command(self, options: Sequence[str]) -> list[str]:
         return [sys.executable, f"faults/{self.name}.py"]
+
+    def totals(self, exit_code: int, output: str) -> list[int]:
+        return [1, int(exit_code != 0), 0, 0]
+
+
+@dataclass(frozen=True)
+class KnownIssue(Script):
+    """One that is expected to fail. It exits 1 while its bug shows, and then 0."""
 
     def totals(self, exit_code: int, output: str) -> list[int]:
         return [1, 0, 0, 1] if self.passed(exit_code, output) else [1, 1, 0, 0]
@@ -155,6 +164,7 @@ def all_jobs() -> dict[str, Job]:
         Job("lint", ["-Plint", "spotless:check", "test-compile"], has_tests=False),
         Job("unit", [*built, "surefire:test", "-Dmaven.test.failure.ignore"]),
         *(Job(name, [*failsafe, f"-Dit.test={name}", f"-Dlane={name}"]) for name in classes),
+        Script("every_ending", []),
         *known_issues(),
     ]
     return {job.name: job for job in jobs}

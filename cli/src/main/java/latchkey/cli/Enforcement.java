@@ -4,15 +4,21 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import latchkey.api.LineSpec;
 import latchkey.api.LoginsQuery;
@@ -32,11 +38,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param canSignInAgain principals that a revocation hit, and that it does not keep out
  * @param unstoppable absent if the caller is no admin, and so may not list logins
+ * @param withNoLogin the marked sign-ins and tokens of which no login is listed
  */
 record Enforcement(
-    List<Reach> regions, List<String> canSignInAgain, @Nullable LoginsReply unstoppable) {
+    List<Reach> regions,
+    List<String> canSignInAgain,
+    @Nullable LoginsReply unstoppable,
+    List<String> withNoLogin) {
   /** A connected region has a mark within 2 s (P6). */
   private static final long PATIENCE_NS = SECONDS.toNanos(3);
+
+  /** With more marks than this, each is not worth a listing of its own. */
+  private static final int MOST_LISTINGS = 32;
 
   private static final long POLL_NS = MILLISECONDS.toNanos(100);
 
@@ -56,7 +69,14 @@ record Enforcement(
       LockSupport.parkNanos(POLL_NS);
       regions = reach(client, credential, index);
     }
-    return new Enforcement(regions, canSignInAgain(marks), Connection.await(logins).orElse(null));
+    LoginsReply left = Connection.await(logins).orElse(null);
+    return new Enforcement(
+        regions,
+        canSignInAgain(marks),
+        left,
+        left == null || !left.unanswered().isEmpty()
+            ? List.of()
+            : withNoLogin(client, credential, marks));
   }
 
   String describe() {
@@ -75,6 +95,12 @@ record Enforcement(
         lines.add("Logins in " + String.join(" and ", unstoppable.unanswered()) + " are unknown.");
       }
     }
+    withNoLogin.forEach(
+        id ->
+            lines.add(
+                "No open login of "
+                    + id
+                    + " was found. An id is taken on trust, so check that it is the right one."));
     if (!canSignInAgain.isEmpty()) {
       lines.add(SIGN_IN_NOTE + String.join(" ", canSignInAgain));
     }
@@ -127,24 +153,21 @@ record Enforcement(
   private static Optional<LoginsReply> unstoppable(
       Client client, String credential, List<MarkSpec> marks, long index) {
     try {
-      Map<String, List<MarkSpec>> byOwner =
-          marks.stream().collect(groupingBy(it -> ownerOf(subjectOf(it))));
-      LoginsReply all = new LoginPages(client, credential, queryFor(marks, index)).readAll();
+      List<LoginsReply> parts =
+          apart(marks).parallelStream()
+              .map(
+                  some ->
+                      hitBy(
+                          some,
+                          new LoginPages(client, credential, queryFor(some, index)).readAll()))
+              .toList();
       return Optional.of(
           new LoginsReply(
-              all.logins().stream()
-                  .filter(row -> concerning(row.line(), byOwner).anyMatch(it -> hits(it, row)))
-                  .toList(),
-              List.of(),
-              all.unanswered(),
-              null,
-              all.unnamed().stream()
-                  .filter(
-                      row ->
-                          concerning(row.line(), byOwner)
-                              .anyMatch(it -> mayHit(subjectOf(it), row.line())))
-                  .toList(),
-              all.lost()));
+              joined(parts, LoginsReply::logins, it -> List.of(it.token(), it.line().whereKept())),
+                  List.of(),
+              joined(parts, LoginsReply::unanswered, it -> it), null,
+              joined(parts, LoginsReply::unnamed, it -> it.line().whereKept()),
+                  joined(parts, LoginsReply::lost, it -> it)));
     } catch (ProblemException e) {
       if (e.problem().code().equals("not_admin")) {
         return Optional.empty();
@@ -153,22 +176,71 @@ record Enforcement(
     }
   }
 
-  private static String ownerOf(Subject subject) {
-    return subject.principal().isEmpty() ? subject.device() : subject.principal();
+  /** A line keeps its device's old name, so only a server can tell which are a device's. */
+  static List<List<MarkSpec>> apart(List<MarkSpec> marks) {
+    Collection<List<MarkSpec>> byDevice =
+        marks.stream()
+            .collect(groupingBy(it -> deviceOf(subjectOf(it)), TreeMap::new, toList()))
+            .values();
+    return byDevice.size() > MOST_LISTINGS ? List.of(marks) : List.copyOf(byDevice);
   }
 
-  /** A prune can revoke too many devices to try each on every row. */
-  private static Stream<MarkSpec> concerning(LineSpec line, Map<String, List<MarkSpec>> byOwner) {
-    Stream<String> owners =
-        line.user().equals(LineSpec.ANY_USER)
-            ? byOwner.keySet().stream()
-            : Stream.of(line.user(), line.device());
-    return owners.flatMap(it -> byOwner.getOrDefault(it, List.of()).stream());
+  /** With a mark on a device, that is every row. */
+  static LoginsReply hitBy(List<MarkSpec> marks, LoginsReply all) {
+    if (marks.stream().anyMatch(it -> it.device() != null)) {
+      return all;
+    }
+    Map<String, List<MarkSpec>> byOwner =
+        marks.stream().collect(groupingBy(it -> subjectOf(it).principal()));
+    return new LoginsReply(
+        all.logins().stream()
+            .filter(
+                row ->
+                    byOwner.getOrDefault(row.line().user(), List.of()).stream()
+                        .anyMatch(it -> hits(it, row)))
+            .toList(),
+        List.of(),
+        all.unanswered(),
+        null,
+        all.unnamed().stream()
+            .filter(
+                row ->
+                    row.line().user().equals(LineSpec.ANY_USER)
+                        || byOwner.containsKey(row.line().user()))
+            .toList(),
+        all.lost());
+  }
+
+  private static <T> List<T> joined(
+      List<LoginsReply> parts, Function<LoginsReply, List<T>> items, Function<T, Object> key) {
+    var seen = new HashSet<>();
+    return parts.stream()
+        .flatMap(it -> items.apply(it).stream())
+        .filter(it -> seen.add(key.apply(it)))
+        .toList();
+  }
+
+  private static List<String> withNoLogin(Client client, String credential, List<MarkSpec> marks) {
+    List<Subject> typed =
+        marks.stream().map(Enforcement::subjectOf).filter(it -> it.kind().isCredential()).toList();
+    var missing = new LinkedHashSet<>(typed.size() > MOST_LISTINGS ? List.of() : typed);
+    for (String principal : missing.stream().map(Subject::principal).distinct().toList()) {
+      var pages = new LoginPages(client, credential, new LoginsQuery(principal, null, false, 0));
+      String next = null;
+      do {
+        LoginsReply page = pages.read(next, LoginsQuery.MAX_LIMIT);
+        page.logins().stream()
+            .flatMap(it -> Stream.of(it.token(), it.signIn()))
+            .map(Subject::ofId)
+            .forEach(missing::remove);
+        next = page.next();
+      } while (next != null && missing.stream().anyMatch(it -> it.principal().equals(principal)));
+    }
+    return missing.stream().map(Subject::id).toList();
   }
 
   private static boolean hits(MarkSpec mark, LoginsReply.Login login) {
     return same(mark.principal(), login.line().user())
-        || same(mark.device(), login.line().device())
         || same(mark.signIn(), login.signIn())
         || same(mark.key(), login.key())
         || same(mark.token(), login.token());
@@ -176,13 +248,6 @@ record Enforcement(
 
   private static boolean same(@Nullable String typed, @Nullable String listed) {
     return typed != null && Names.fold(typed).equals(listed);
-  }
-
-  /** Shells whose logins are not known may be of any of their user's credentials. */
-  private static boolean mayHit(Subject subject, LineSpec line) {
-    boolean anybody = subject.principal().isEmpty() || line.user().equals(LineSpec.ANY_USER);
-    return (anybody || subject.principal().equals(line.user()))
-        && (deviceOf(subject).isEmpty() || deviceOf(subject).equals(line.device()));
   }
 
   /** The device that a token's id names may have had other names since. */

@@ -3,7 +3,9 @@ package latchkey.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import latchkey.api.LineSpec;
 import latchkey.api.LoginsQuery;
+import latchkey.api.LoginsReply;
 import latchkey.api.MarkSpec;
 import latchkey.api.SubjectKind;
 import org.junit.jupiter.api.Test;
@@ -39,7 +41,30 @@ class EnforcementTest {
         .contains("are unknown");
   }
 
+  @Test
+  void aDevicesShellsAreReportedUnderItsOldNameToo() {
+    var marks =
+        List.of(
+            MarkSpec.of("revoke", SubjectKind.DEVICE, "new", null),
+            MarkSpec.of("revoke", SubjectKind.DEVICE, "other", null));
+    var row =
+        new LoginsReply.Unnamed(
+            new LineSpec("old", "alice", "tacacs", null, null),
+            "west",
+            "unstoppable",
+            1,
+            null,
+            null);
+    var listed = new LoginsReply(List.of(), List.of(), List.of(), null, List.of(row), List.of());
+
+    List<MarkSpec> first = Enforcement.apart(marks).getFirst();
+
+    assertThat(Enforcement.queryFor(first, 7)).isEqualTo(new LoginsQuery(null, "new", true, 7));
+    assertThat(Enforcement.hitBy(first, listed).unnamed()).containsExactly(row);
+  }
+
   private static String report(MarkSpec... marks) {
-    return new Enforcement(List.of(), Enforcement.canSignInAgain(List.of(marks)), null).describe();
+    return new Enforcement(List.of(), Enforcement.canSignInAgain(List.of(marks)), null, List.of())
+        .describe();
   }
 }

@@ -132,6 +132,12 @@ public final class Estate {
 
   /** The line with the name of the record that has its box now, if that is another. */
   public Line underItsPresentRecord(Line line) {
+    Line last = underItsLastRecord(line);
+    return devices.get(last.device()) == null ? line : last;
+  }
+
+  /** The same, though that record may have been removed. */
+  private Line underItsLastRecord(Line line) {
     String name = line.device();
     if (line.box().isEmpty() && devices.get(name) != null) {
       return line;
@@ -151,12 +157,15 @@ public final class Estate {
       Lineage.Origin left = lineages.vacated().get(address);
       name = left == null ? name : left.from().place().name();
     }
-    return line;
+    return devices.get(name) == null ? line.onDevice(name) : line;
   }
 
   /** The record by which Disconnect-Requests are sent for the line, if any are. */
   public @Nullable Device recipientFor(Line line, int level) {
-    Line present = Feature.LOGIN_NAMES.isOnAt(level) ? underItsPresentRecord(line) : line;
+    Line present =
+        Feature.MARKS_ON_BOXES.isOnAt(level)
+            ? underItsLastRecord(line)
+            : Feature.LOGIN_NAMES.isOnAt(level) ? underItsPresentRecord(line) : line;
     return Lineages.recipientOf(present.device(), this);
   }
 
