@@ -317,7 +317,7 @@ async function signOnAndOut(page, desk, tia) {
   await tab.getByLabel("Password").waitFor();
   assert.deepEqual(await page.context().cookies(ORIGIN), []);
   await ask("await record", '"logout"');
-  await press(page, "Use single sign-on");
+  await signOn(page, "sam");
   await tab.locator(".user").waitFor();
   await page.context().close();
 }
