@@ -6,19 +6,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Digest;
 import latchkey.model.Estate;
 import latchkey.model.Place;
 import latchkey.model.PlatformProfile;
 import latchkey.model.Prefix;
+import latchkey.model.Upstream;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
+import latchkey.wire.Since;
 
 /** Short hashes of one estate's devices, by which two histories find where they differ. */
 final class DevicePrints {
   /**
-   * @param whole of its record, and of its platform's if that is an operator's own
+   * @param whole of its record, and of its upstream's, and its platform's if that is an operator's
+   *     own
    * @param place of what decides where its shells are remembered
    */
   record Print(String name, long whole, long place, List<Prefix> addresses) {}
@@ -31,14 +35,30 @@ final class DevicePrints {
 
   private record OfPlace(Place place, List<Prefix> addresses) implements Hashed {}
 
+  @Since(6)
+  private record OfUpstream(Upstream upstream) implements Hashed {}
+
   private static final Codec<Hashed> HASHED = Codec.of(Hashed.class);
 
   private final Estate estate;
   private final Map<String, Long> platforms = new HashMap<>();
+  private final Map<String, Long> upstreams = new HashMap<>();
 
-  DevicePrints(Estate estate) {
+  /** As a process with this view makes them. */
+  DevicePrints(View view) {
+    this(view.estate(), Feature.EXACT_LATE_DENIALS.isOnAt(view.level()));
+  }
+
+  DevicePrints(Estate estate, boolean withUpstreams) {
     this.estate = estate;
     estate.platforms().own().forEach((name, it) -> platforms.put(name, hash(new OfPlatform(it))));
+    if (withUpstreams) {
+      estate
+          .upstreams()
+          .forEach(
+              (name, it) ->
+                  upstreams.put(name, hash(new OfUpstream(it), Feature.EXACT_LATE_DENIALS)));
+    }
   }
 
   /** Sorted. */
@@ -55,6 +75,18 @@ final class DevicePrints {
         .map(this::print);
   }
 
+  /** Those of {@link #all} that left the upstream of a device out, made again with it. */
+  long[] renew(long[] older) {
+    var without = new DevicePrints(estate, false);
+    var renewed = new HashMap<Long, Long>();
+    estate
+        .devices()
+        .values()
+        .filter(Device::hasAnUpstream)
+        .forEach(it -> renewed.put(without.whole(it), whole(it)));
+    return Arrays.stream(older).map(it -> renewed.getOrDefault(it, it)).sorted().toArray();
+  }
+
   Optional<Print> of(String name) {
     return Optional.ofNullable(estate.devices().get(name)).map(this::print);
   }
@@ -65,10 +97,15 @@ final class DevicePrints {
   }
 
   private long whole(Device device) {
-    return hash(new OfDevice(device, platforms.getOrDefault(device.platform().label(), 0L)));
+    return hash(new OfDevice(device, platforms.getOrDefault(device.platform().label(), 0L)))
+        ^ upstreams.getOrDefault(device.upstream(), 0L);
   }
 
   private static long hash(Hashed hashed) {
-    return Digest.of(HASHED.encode(hashed, Feature.CAUTIOUS_RESTORES.level())).high();
+    return hash(hashed, Feature.CAUTIOUS_RESTORES);
+  }
+
+  private static long hash(Hashed hashed, Feature since) {
+    return Digest.of(HASHED.encode(hashed, since.level())).high();
   }
 }

@@ -259,7 +259,7 @@ public final class DirectoryClient {
                 found
                     .restore()
                     .filter(restore -> !restore.hasPassed(earlier))
-                    .map(restore -> deny(restore.denialsIn(earlier)))
+                    .map(restore -> denyWithOrWithoutAdmins(restore.denialsIn(earlier)))
                     .orElse(CompletableFuture.completedFuture(found.index())));
   }
 
@@ -274,6 +274,16 @@ public final class DirectoryClient {
                     .restore()
                     .map(restore -> deny(new NoticedDenials(earlier).unknownTo(restore)))
                     .orElse(completedFuture(found.index())));
+  }
+
+  /** An admin that does not fit the estate must not hold up the denials. A rescue replaces it. */
+  private CompletableFuture<Long> denyWithOrWithoutAdmins(LateDenials late) {
+    return deny(late)
+        .exceptionallyCompose(
+            failure ->
+                Refused.reasonOf(failure) == Refusal.CONFLICT
+                    ? deny(late.with(late.accounts(), List.of()))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private CompletableFuture<Long> deny(LateDenials late) {

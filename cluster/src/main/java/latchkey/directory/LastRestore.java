@@ -12,6 +12,7 @@ import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Account;
 import latchkey.model.Decision;
+import latchkey.model.Edit;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
@@ -41,6 +42,12 @@ final class LastRestore {
   private static final State NONE = new State(Optional.empty(), new long[0], List.of());
 
   private State state = NONE;
+  private LockOrigins origins = new LockOrigins();
+
+  void begin(Restore restore, LockOrigins ofItsLocks) {
+    origins = ofItsLocks;
+    begin(restore);
+  }
 
   void begin(Restore restore) {
     state = new State(Optional.of(restore), new long[] {restore.basis()}, List.of());
@@ -81,7 +88,8 @@ final class LastRestore {
   }
 
   /**
-   * A restore below level 4 noted no devices. Those of this view are the nearest that are known.
+   * A restore below level 4 noted no devices, and one below level 6 no upstreams. Those of this
+   * view are the nearest that are known.
    */
   void noteDevices(View view) {
     state =
@@ -111,7 +119,7 @@ final class LastRestore {
     }
     long since = restore.keptOf(late.index());
     List<String> lines =
-        late.more() ? late.applyTo(mirror, since) : takeLastPiece(late, mirror, since);
+        late.more() ? late.applyTo(mirror, since, origins) : takeLastPiece(late, mirror, since);
     return new Taken(mirror.index(), lines);
   }
 
@@ -120,15 +128,21 @@ final class LastRestore {
     var admins = new LateAdmins(state.admins());
     LateDenials late = admins.correct(sent);
     List<Account> needed = admins.neededFrom(late, state.restore().orElseThrow(), mirror.view());
-    if (!needed.isEmpty()) {
-      mirror.step(new Delta.Edited(needed.stream().flatMap(it -> it.edits().stream()).toList()));
+    List<Edit> added = needed.stream().flatMap(it -> it.edits().stream()).toList();
+    List<String> removed = List.of();
+    if (late.exact().isPresent()) {
+      // A record that is to go may have the identity of an admin that is to come.
+      removed = late.removeAndAdd(added, mirror);
+    } else if (!added.isEmpty()) {
+      mirror.step(new Delta.Edited(added));
     }
     state =
         new State(state.restore(), both(state.heard(), late.index()), admins.with(needed).taken());
     return Stream.of(
             needed.stream().map(it -> "take admin principal:" + it.principal().name()).toList(),
-            late.applyTo(mirror, since),
-            late.locksBroughtBack(mirror.view()))
+            removed,
+            late.applyTo(mirror, since, origins),
+            late.locksBroughtBack(mirror.view(), origins))
         .flatMap(List::stream)
         .toList();
   }
@@ -138,15 +152,12 @@ final class LastRestore {
   }
 
   FrozenPart freeze() {
-    FrozenPart frozen = FrozenPart.of(STATES, List.of(state));
-    return (out, level) -> {
-      if (Feature.BACKUPS.isOnAt(level)) {
-        frozen.writeTo(out, level);
-      }
-    };
+    return FrozenPart.all(
+        FrozenPart.of(STATES, List.of(state)).onlyWith(Feature.BACKUPS), origins.freeze());
   }
 
   void restore(DataInputStream in, int level) throws IOException {
     state = Feature.BACKUPS.isOnAt(level) ? STATES.readAll(in).getFirst() : NONE;
+    origins = LockOrigins.read(in, level);
   }
 }

@@ -29,9 +29,10 @@ record LateAdmins(List<Known> taken) {
     List<Known> its = late.admins().stream().map(Known::of).toList();
     Stream<Known> outdated =
         taken.stream().filter(known -> !its.contains(known)).map(known -> named(known.name(), its));
-    return late.withAccounts(
+    return late.with(
         Stream.concat(late.accounts().stream().filter(it -> !taken.contains(it)), outdated)
-            .toList());
+            .toList(),
+        late.admins());
   }
 
   /** Those of the witness's admins that the directory should take before these denials. */

@@ -41,7 +41,9 @@ import latchkey.wire.Since;
  * @param movedBoxes the addresses of those that were removed, renamed or moved
  * @param more another piece follows
  * @param admins every one that can sign in at the witness. Only the last piece has them
- * @param locked the sorted hashes of the subjects that are locked at the witness, in the last piece
+ * @param locked the sorted hashes of the witness's locks, in the last piece
+ * @param exact present if the witness has {@link Feature#EXACT_LATE_DENIALS}. Its hashes of locks
+ *     then cover their indexes, and its prints of devices their upstreams
  */
 record LateDenials(
     long index,
@@ -54,7 +56,22 @@ record LateDenials(
     @Since(4) List<Prefix> movedBoxes,
     @Since(4) boolean more,
     @Since(4) List<Account> admins,
-    @Since(5) Optional<long[]> locked) {
+    @Since(5) Optional<long[]> locked,
+    @Since(6) Optional<Exact> exact) {
+
+  /**
+   * @param locks those among the marks, with their indexes
+   * @param retired the principals and devices whose old passwords no upstream may be asked about
+   */
+  record Exact(List<Marks.Lock> locks, List<Subject> retired) {
+    /** An old password is no credential of Latchkey's, so only its retired name keeps it out. */
+    static Exact of(Marks marks, long since, Stream<Subject> retired, Estate estate) {
+      return new Exact(
+          Restore.locksAfter(since, marks).toList(),
+          estate.upstreams().isEmpty() ? List.of() : retired.toList());
+    }
+  }
+
   private static final int DEVICES_PER_PIECE = 10_000;
 
   LateDenials {
@@ -63,23 +80,35 @@ record LateDenials(
     }
   }
 
-  static long hashOf(Marks.Lock lock) {
-    return Digest.of(lock.subject().id()).high();
+  static long hashOf(Marks.Lock lock, boolean exact) {
+    return Digest.of(lock.subject().id() + (exact ? " " + lock.index() : "")).high();
+  }
+
+  static Stream<Marks.Lock> locksIn(Marks marks, boolean exact) {
+    return exact ? marks.standings().values().flatMap(Marks.Standing::locks) : marks.locks();
   }
 
   /** A line for each lock that is back because its unlock was lost. No witness may lift one. */
-  List<String> locksBroughtBack(View view) {
-    return locked.stream()
-        .flatMap(
-            its ->
-                view.marks()
-                    .locks()
-                    .filter(
-                        lock ->
-                            lock.index() <= index && Arrays.binarySearch(its, hashOf(lock)) < 0))
-        .map(lock -> "keep the lock on " + lock.subject().id() + ", which this witness lacks")
+  List<String> locksBroughtBack(View view, LockOrigins origins) {
+    return locksIn(view.marks(), exact.isPresent())
+        .filter(lock -> !has(lock) && wasReleased(origins.originOf(lock)))
+        .map(
+            lock ->
+                "keep the lock on %s, which this witness lacks%s"
+                    .formatted(
+                        lock.subject().id(),
+                        exact.isPresent() ? " (index " + lock.index() + ")" : ""))
         .sorted()
         .toList();
+  }
+
+  private boolean wasReleased(Marks.Lock lock) {
+    return lock.index() != LockOrigins.AN_EDIT && lock.index() <= index && !has(lock);
+  }
+
+  private boolean has(Marks.Lock lock) {
+    return locked.stream()
+        .allMatch(its -> Arrays.binarySearch(its, hashOf(lock, exact.isPresent())) >= 0);
   }
 
   /** The same in pieces that each fit a message, since a lost import can be huge. */
@@ -98,7 +127,8 @@ record LateDenials(
               List.of(),
               true,
               List.of(),
-              Optional.empty()));
+              Optional.empty(),
+              exact.map(_ -> new Exact(List.of(), List.of()))));
     }
     pieces.add(
         new LateDenials(
@@ -112,11 +142,12 @@ record LateDenials(
             movedBoxes,
             false,
             admins,
-            locked));
+            locked,
+            exact));
     return pieces;
   }
 
-  LateDenials withAccounts(List<Known> others) {
+  LateDenials with(List<Known> others, List<Account> otherAdmins) {
     return new LateDenials(
         index,
         marks,
@@ -127,8 +158,9 @@ record LateDenials(
         edited,
         movedBoxes,
         more,
-        admins,
-        locked);
+        otherAdmins,
+        locked,
+        exact);
   }
 
   boolean hasAMarkOn(Subject subject) {
@@ -146,24 +178,70 @@ record LateDenials(
    *
    * @param since the witness's locks are from after this index
    */
-  List<String> applyTo(Mirror mirror, long since) {
-    List<Edit> removals = removalsFrom(mirror.view().estate());
-    if (!removals.isEmpty()) {
-      mirror.step(new Delta.Edited(removals));
+  List<String> applyTo(Mirror mirror, long since, LockOrigins origins) {
+    var lines = new ArrayList<>(removeAndAdd(List.of(), mirror));
+    var prints = new DevicePrints(mirror.view().estate(), exact.isPresent());
+    List<Mark> written =
+        exact.isPresent()
+            ? writeByOrigin(exact.get().locks(), prints, mirror, origins)
+            : writeBySubject(prints, mirror, since);
+    written.forEach(it -> lines.add(Names.fold(it.kind().name()) + ' ' + it.subject().id()));
+    List<Subject> retired =
+        exact.stream()
+            .flatMap(it -> it.retired().stream())
+            .filter(it -> !mirror.view().retirements().of(it).isOpen())
+            .toList();
+    retired.forEach(it -> lines.add("retire the plain names of " + it.id()));
+    if (Feature.CAUTIOUS_RESTORES.isOnAt(mirror.level())) {
+      mirror.step(
+          new Delta.Lost(lostAddresses(prints), more ? new long[0] : new long[] {index}, retired));
     }
-    var prints = new DevicePrints(mirror.view().estate());
+    return lines;
+  }
+
+  /** Makes the removals and then these edits, in one change. Gives a line for each removal. */
+  List<String> removeAndAdd(List<Edit> added, Mirror mirror) {
+    List<Edit> removals = removalsFrom(mirror.view().estate());
+    List<Edit> edits = Stream.concat(removals.stream(), added.stream()).toList();
+    if (!edits.isEmpty()) {
+      mirror.step(new Delta.Edited(edits));
+    }
+    return removals.stream().map(LateDenials::describe).toList();
+  }
+
+  private List<Mark> writeByOrigin(
+      List<Marks.Lock> locks, DevicePrints prints, Mirror mirror, LockOrigins origins) {
+    Marks own = mirror.view().marks();
+    Stream<Marks.Lock> forEdits =
+        differing(mirror.view(), prints)
+            .distinct()
+            .map(it -> new Marks.Lock(it, LockOrigins.AN_EDIT));
+    var byOrigin = new TreeMap<Long, List<Mark>>();
+    Stream.concat(locks.stream(), forEdits)
+        .filter(it -> !own.isRevokedForGood(it.subject()) && !origins.isAmong(own, it))
+        .forEach(
+            it ->
+                byOrigin
+                    .computeIfAbsent(it.index(), _ -> new ArrayList<>())
+                    .add(lock(it.subject())));
+    List<Mark> keys =
+        marks.stream()
+            .filter(it -> it.kind() != Mark.Kind.LOCK && !own.isRevokedForGood(it.subject()))
+            .toList();
+    var written = new ArrayList<>(write(keys, mirror));
+    byOrigin.forEach((origin, some) -> origins.write(some, origin, mirror));
+    byOrigin.values().forEach(written::addAll);
+    return written;
+  }
+
+  /** For a witness that does not say which locks it has, but only how many on each subject. */
+  private List<Mark> writeBySubject(DevicePrints prints, Mirror mirror, long since) {
     var written = new ArrayList<>(write(marksNewTo(mirror.view(), prints), mirror));
     if (Feature.SEPARATE_LOCKS.isOnAt(mirror.level())) {
       furtherLocks(mirror.view().marks(), since)
           .forEach(some -> written.addAll(write(some, mirror)));
     }
-    if (Feature.CAUTIOUS_RESTORES.isOnAt(mirror.level())) {
-      mirror.step(new Delta.Lost(lostAddresses(prints), more ? new long[0] : new long[] {index}));
-    }
-    return Stream.concat(
-            removals.stream().map(LateDenials::describe),
-            written.stream().map(it -> Names.fold(it.kind().name()) + ' ' + it.subject().id()))
-        .toList();
+    return written;
   }
 
   private static List<Mark> write(List<Mark> marks, Mirror mirror) {
@@ -218,21 +296,22 @@ record LateDenials(
 
   /** For the view that the removals have led to. */
   private List<Mark> marksNewTo(View view, DevicePrints now) {
-    Stream<String> differing =
-        edited.stream()
-            .filter(late -> !now.of(late.name()).equals(Optional.of(late)))
-            .map(DevicePrints.Print::name);
-    Stream<Mark> locks =
-        Stream.concat(
-                differingAccounts(view),
-                Stream.concat(devices.stream(), differing).map(Subject::device))
-            .filter(subject -> view.estate().mayHave(subject))
-            .map(LateDenials::lock);
-    return Stream.concat(marks.stream(), locks)
+    return Stream.concat(marks.stream(), differing(view, now).map(LateDenials::lock))
         .distinct()
         .filter(mark -> !view.marks().isRevokedForGood(mark.subject()))
         .filter(mark -> mark.kind() != Mark.Kind.LOCK || view.marks().lockOn(mark.subject()) == 0)
         .toList();
+  }
+
+  /** The principals and devices that are not as the witness has them. */
+  private Stream<Subject> differing(View view, DevicePrints now) {
+    Stream<String> changed =
+        edited.stream()
+            .filter(late -> !now.of(late.name()).equals(Optional.of(late)))
+            .map(DevicePrints.Print::name);
+    return Stream.concat(
+            differingAccounts(view), Stream.concat(devices.stream(), changed).map(Subject::device))
+        .filter(subject -> view.estate().mayHave(subject));
   }
 
   private Stream<Subject> differingAccounts(View view) {

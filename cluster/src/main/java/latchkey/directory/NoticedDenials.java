@@ -11,7 +11,10 @@ import latchkey.feed.Knowledge;
 import latchkey.feed.Mirror;
 import latchkey.feed.Notice;
 import latchkey.model.Estate;
+import latchkey.model.Mark;
 import latchkey.model.Prefix;
+import latchkey.model.Subject;
+import latchkey.wire.Feature;
 
 /**
  * What a region enforces by notices alone, for a directory that has lost their deltas. Notices do
@@ -23,10 +26,11 @@ public record NoticedDenials(Knowledge late) {
    *
    * @param since the mirror has every change up to this index
    */
-  public List<String> addTo(Mirror mirror, long since) {
+  public List<String> addTo(Mirror mirror, long since, LockOrigins origins) {
     return late.isWhole()
         ? List.of()
-        : unknownTo(Restore.of(Eras.of(since), since, 0, mirror.view())).applyTo(mirror, since);
+        : unknownTo(Restore.of(Eras.of(since), since, 0, mirror.view()))
+            .applyTo(mirror, since, origins);
   }
 
   LateDenials unknownTo(Restore restore) {
@@ -53,7 +57,21 @@ public record NoticedDenials(Knowledge late) {
         boxes.distinct().toList(),
         true,
         List.of(),
-        Optional.empty());
+        Optional.empty(),
+        isExact() ? Optional.of(exactly(notices, since)) : Optional.empty());
+  }
+
+  private boolean isExact() {
+    return Feature.EXACT_LATE_DENIALS.isOnAt(late.view().level());
+  }
+
+  private LateDenials.Exact exactly(List<Notice> notices, long since) {
+    Stream<Subject> retired =
+        notices.stream()
+            .flatMap(it -> Mark.revokedBy(it.marks()).stream())
+            .map(Subject::owner)
+            .distinct();
+    return LateDenials.Exact.of(late.outlook().marks(), since, retired, late.estate());
   }
 
   /** The restored records that the notices change, and not to what was restored. */
@@ -68,9 +86,9 @@ public record NoticedDenials(Knowledge late) {
   }
 
   private List<DevicePrints.Print> edited(Restore restore) {
-    var before = new DevicePrints(late.view().estate());
+    var before = new DevicePrints(late.view());
     return restore.devices().stream()
-        .flatMap(new DevicePrints(late.estate())::notAmong)
+        .flatMap(new DevicePrints(late.estate(), isExact())::notAmong)
         .filter(print -> !before.of(print.name()).equals(Optional.of(print)))
         .toList();
   }

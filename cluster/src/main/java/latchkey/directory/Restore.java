@@ -20,7 +20,9 @@ import latchkey.model.Lineages;
 import latchkey.model.Mark;
 import latchkey.model.Marks;
 import latchkey.model.Principal;
+import latchkey.model.Retirements;
 import latchkey.model.Role;
+import latchkey.model.Subject;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
 import latchkey.wire.Since;
@@ -168,7 +170,7 @@ public record Restore(
         basis,
         accounts,
         grants,
-        devices.or(() -> devicesOf(view)),
+        devices.map(new DevicePrints(view)::renew).or(() -> devicesOf(view)),
         tail,
         moves,
         newest,
@@ -177,7 +179,7 @@ public record Restore(
 
   private static Optional<long[]> devicesOf(View view) {
     return Feature.CAUTIOUS_RESTORES.isOnAt(view.level())
-        ? Optional.of(new DevicePrints(view.estate()).all())
+        ? Optional.of(new DevicePrints(view).all())
         : Optional.empty();
   }
 
@@ -186,7 +188,8 @@ public record Restore(
    *
    * @param since the mirror's history kept that era's changes up to this index, which may be 0
    */
-  public static List<String> addDenials(View earlier, long since, Mirror mirror) {
+  public static List<String> addDenials(
+      View earlier, long since, Mirror mirror, LockOrigins origins) {
     Restore now = of(Eras.of(mirror.index()), since, 0, mirror.view());
     Marks marks = earlier.marks();
     // A principal that was removed has left a mark, unless the horizon has passed it.
@@ -200,7 +203,7 @@ public record Restore(
     return new Restore(
             now.era, since, notAddedSince, now.grants, now.devices, now.tail, now.moves, 0, 0)
         .denialsIn(earlier)
-        .applyTo(mirror, since);
+        .applyTo(mirror, since, origins);
   }
 
   /** Whether a view from after the basis is one that the directory has had itself. */
@@ -218,6 +221,7 @@ public record Restore(
     long since = keptOf(late.index());
     Estate estate = late.estate();
     Marks marks = late.marks();
+    boolean exact = Feature.EXACT_LATE_DENIALS.isOnAt(late.level());
     List<Known> changed =
         accounts.stream()
             .filter(known -> !known.equals(Known.account(known.name(), estate)))
@@ -240,7 +244,7 @@ public record Restore(
             .filter(known -> !known.equals(Known.grant(known.name(), estate)))
             .map(known -> Known.grant(known.name(), estate))
             .toList(),
-        devices.stream().flatMap(new DevicePrints(estate)::notAmong).toList(),
+        devices.stream().flatMap(new DevicePrints(late)::notAmong).toList(),
         lostMoves.stream().map(Lineage.Origin::boxes).distinct().toList(),
         false,
         estate
@@ -249,7 +253,15 @@ public record Restore(
             .filter(account -> ChangeRules.isUsableAdmin(account, late))
             .sorted(Comparator.comparing(account -> account.principal().name()))
             .toList(),
-        Optional.of(marks.locks().mapToLong(LateDenials::hashOf).sorted().toArray()));
+        Optional.of(
+            LateDenials.locksIn(marks, exact)
+                .mapToLong(it -> LateDenials.hashOf(it, exact))
+                .sorted()
+                .toArray()),
+        exact
+            ? Optional.of(
+                LateDenials.Exact.of(marks, since, retiredAfter(since, late.retirements()), estate))
+            : Optional.empty());
   }
 
   private static long hashOf(Lineage.Origin move) {
@@ -260,12 +272,15 @@ public record Restore(
   static Stream<Mark> lastingMarks(Marks marks, long since) {
     return Stream.concat(
         marks.revokedKeys().map(Mark::revoke),
-        marks
-            .standings()
-            .values()
-            .flatMap(Marks.Standing::locks)
-            .filter(lock -> lock.index() > since)
-            .map(lock -> new Mark(Mark.Kind.LOCK, lock.subject(), 0)));
+        locksAfter(since, marks).map(lock -> new Mark(Mark.Kind.LOCK, lock.subject(), 0)));
+  }
+
+  static Stream<Marks.Lock> locksAfter(long since, Marks marks) {
+    return LateDenials.locksIn(marks, true).filter(lock -> lock.index() > since);
+  }
+
+  private static Stream<Subject> retiredAfter(long since, Retirements all) {
+    return all.retiredSince(Retirements.NONE).filter(it -> all.of(it).retiredAt() > since);
   }
 
   /**

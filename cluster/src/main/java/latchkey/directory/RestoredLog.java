@@ -18,12 +18,13 @@ public record RestoredLog(Standing standing, Position position, ReplicatedLog.Fr
    * @param view it is stored at index 0, so that no witness takes it before the era has begun
    * @param groupTimeMs one that the lost directory had reached
    */
-  public static RestoredLog of(View view, Restore restore, long groupTimeMs, long wallMs) {
+  public static RestoredLog of(
+      View view, Restore restore, LockOrigins origins, long groupTimeMs, long wallMs) {
     long term = restore.era() << Position.ERA_SHIFT;
     var position = new Position(term - 1, wallMs);
     var state = new DirectoryState();
     state.mirror().jumpTo(view.renumbered(0, 0));
-    state.lastRestore().begin(restore);
+    state.lastRestore().begin(restore, origins);
     return new RestoredLog(
         Standing.FORMATTED.withVote(term, null),
         position,

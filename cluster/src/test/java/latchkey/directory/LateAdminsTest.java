@@ -15,13 +15,18 @@ import latchkey.feed.Delta;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Account;
+import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Enrolment;
 import latchkey.model.JobKey;
 import latchkey.model.Mark;
+import latchkey.model.Platform;
+import latchkey.model.Prefix;
 import latchkey.model.Principal;
 import latchkey.model.Refused;
+import latchkey.model.SsoIdentity;
 import latchkey.model.Subject;
+import latchkey.model.Upstream;
 import latchkey.wire.Bytes;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
@@ -318,6 +323,114 @@ class LateAdminsTest {
         .singleElement()
         .asString()
         .startsWith("keep the lock on " + Subject.key("second", 2).id());
+  }
+
+  @Test
+  void soIsOneOfTwoOnItsSubject() throws IOException {
+    state.apply(new DirectoryCommand.Found(job("first", 1), Level.NEWEST));
+    state.mirror().step(lockOfKey("second", 2));
+    long older = state.mirror().index();
+    state.mirror().step(lockOfKey("second", 2));
+    overrideWith(job("first", 1));
+    lost.step(
+        new Delta.Marked(List.of(new Mark(Mark.Kind.UNLOCK, Subject.key("second", 2), older))));
+
+    assertThat(handOver(lost.view())).singleElement().asString().endsWith("(index " + older + ")");
+  }
+
+  @Test
+  void aNewLockIsNotTakenForALostOne() throws IOException {
+    overrideWith(job("first", 1), job("second", 2));
+    lost.step(lockOfKey("second", 2));
+    state.mirror().step(lockOfKey("second", 2));
+
+    handOver(lost.view());
+
+    assertThat(state.locksOn(Subject.key("second", 2)).standing()).hasSize(2);
+  }
+
+  @Test
+  void norForTheLockOnAnOldPassword() throws IOException {
+    overrideWith(job("first", 1), engineer("ann", 1));
+    Subject ann = Subject.principal("ann");
+    state.mirror().step(new Delta.Marked(List.of(new Mark(Mark.Kind.LOCK, ann, 0))));
+
+    handOver(lose(engineer("ann", 2)));
+
+    assertThat(state.locksOn(ann).standing()).hasSize(2);
+  }
+
+  @Test
+  void anAdminIsTakenThoughItsOldNameHasItsIdentity() throws IOException {
+    overrideWith(withAnIdentity(engineer("ann", 1)));
+    lose(new Edit.RemovePrincipal("ann"));
+
+    assertThat(handOver(lose(withAnIdentity(engineer("anna", 2)))))
+        .containsExactly("take admin principal:anna", "remove principal:ann");
+  }
+
+  @Test
+  void aDeviceWhoseUpstreamWasTakenAwayOrChangedIsLocked() throws IOException {
+    overrideWithUpstreams();
+    lose(device(1, ""));
+
+    assertThat(handOver(lose(upstream("b", "192.0.2.99"))))
+        .containsExactlyInAnyOrder("lock device:d1", "lock device:d3");
+  }
+
+  @Test
+  void aRevokedOldPasswordStaysOutAndNoNewSignInEnds() throws IOException {
+    overrideWithUpstreams();
+    Subject user = Subject.principal("first");
+    lost.step(new Delta.Marked(List.of(Mark.revoke(user))));
+
+    assertThat(handOver(lost.view())).containsExactly("retire the plain names of " + user.id());
+    assertThat(state.mirror().view().retirements().of(user).isOpen()).isTrue();
+    assertThat(state.mirror().view().marks().newestOnSignIns("first")).isZero();
+  }
+
+  private void overrideWithUpstreams() {
+    state.apply(new DirectoryCommand.Found(job("first", 1), Level.NEWEST));
+    state
+        .mirror()
+        .step(
+            new Delta.Edited(
+                List.of(
+                    upstream("a", "192.0.2.90"),
+                    upstream("b", "192.0.2.91"),
+                    device(1, "a"),
+                    device(2, "a"),
+                    device(3, "b"))));
+    overrideWith(job("first", 1));
+  }
+
+  private static Edit upstream(String name, String server) {
+    return new Edit.PutUpstream(
+        new Upstream(name, List.of(Upstream.Server.parse(server)), Optional.empty(), List.of()));
+  }
+
+  private static Edit device(int number, String upstream) {
+    return new Edit.PutDevice(
+        new Device(
+            "d" + number,
+            Prefix.parse("192.0.2." + number),
+            Platform.IOS,
+            "west",
+            List.of(),
+            List.of(new Bytes(new byte[1])),
+            true,
+            0,
+            false,
+            List.of(),
+            upstream));
+  }
+
+  private static Account withAnIdentity(Account engineer) {
+    var identity = Optional.of(new SsoIdentity("https://sso.example", "4711"));
+    return new Account(
+        engineer.principal().with(List.of(), identity, Optional.empty()),
+        engineer.enrolment(),
+        List.of());
   }
 
   private void assertOneAdminCanBeAdded() {

@@ -39,9 +39,18 @@ public sealed interface Delta {
   @Since(3)
   record Grown(Growth growth) implements Delta {}
 
-  /** Adds to the view's {@link LostHistory}. */
+  /**
+   * Adds to the view's {@link LostHistory}.
+   *
+   * @param retired the principals and devices whose plain names that history retired
+   */
   @Since(4)
-  record Lost(List<Prefix> addresses, long... kept) implements Delta {}
+  record Lost(List<Prefix> addresses, long[] kept, @Since(6) List<Subject> retired)
+      implements Delta {
+    public Lost(List<Prefix> addresses, long... kept) {
+      this(addresses, kept, List.of());
+    }
+  }
 
   /**
    * An admin says that no revoked shell has the plain name of these principals, or any plain name

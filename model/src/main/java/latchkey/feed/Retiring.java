@@ -43,7 +43,9 @@ final class Retiring {
           Feature.SALTED_SIGN_INS.isOnAt(level) ? old.salted(old.salt().upgradedAt(index)) : old;
       case Delta.Salted(long salt, boolean signed) ->
           old.salted(new Salt(salt, index, signed ? index : 0));
-      case Delta.Lost lost -> old.losing(lost.addresses(), index, after.estate());
+      case Delta.Lost lost ->
+          old.losing(lost.addresses(), index, after.estate())
+              .withoutPlainNames(lost.retired(), index);
       case Delta.Staged _,
           Delta.Discarded _,
           Delta.HorizonMoved _,

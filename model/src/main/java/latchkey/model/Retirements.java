@@ -125,6 +125,10 @@ public record Retirements(
         .with(isAPrincipal.getOrDefault(false, List.of()), it -> it.outliving(horizon), tenures);
   }
 
+  public Retirements withoutPlainNames(List<Subject> subjects, long index) {
+    return with(subjects, it -> it.withoutPlainNames(index), tenures);
+  }
+
   public Retirements salted(Salt drawn) {
     return new Retirements(begunAt, era, principals, devices, tenures, drawn);
   }

@@ -24,6 +24,7 @@ import latchkey.config.SecretFile;
 import latchkey.config.ServerConfig;
 import latchkey.consensus.Surroundings;
 import latchkey.consensus.disk.DataDirectory;
+import latchkey.directory.LockOrigins;
 import latchkey.directory.NoticedDenials;
 import latchkey.directory.RestoredLog;
 import latchkey.feed.Backup;
@@ -89,6 +90,7 @@ public final class Restoring implements AutoCloseable {
   private final Node node;
   private final Surroundings around;
   private final Mirror mirror = new Mirror();
+  private final LockOrigins origins = new LockOrigins();
   private final List<Source> sources = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
   private final Map<String, View> views = new LinkedHashMap<>();
@@ -167,13 +169,13 @@ public final class Restoring implements AutoCloseable {
     var standIn = new byte[STAND_IN_SECRET_BYTES];
     around.random().nextBytes(standIn);
     var planner = new RecordedEdits(keyring, config.layout(), HexFormat.of().formatHex(standIn));
-    var replay = new Replay(mirror, planner);
+    var replay = new Replay(mirror, origins, planner);
     LaterRecords later = readAudit(basis, auditFiles);
     int replayed = replay.run(later);
     newestIndex = Math.max(later.newestIndex(), known.outlook().reach());
     notes.addAll(replay.notes());
     new NoticedDenials(known)
-        .addTo(mirror, basis.index())
+        .addTo(mirror, basis.index(), origins)
         .forEach(
             step -> notes.add("A region in a catch-up knew of later changes, which add: " + step));
     Instant until = Instant.ofEpochMilli(completeUntilMs);
@@ -190,7 +192,8 @@ public final class Restoring implements AutoCloseable {
   /** Writes each member's data directory and a new admin's key, and returns that admin's name. */
   public String write(Findings found, ClusterFolder out, String operator) throws IOException {
     requireNew(out);
-    Rebuilt rebuilt = Rebuilt.from(mirror, found.index(), newestIndex, backupTimeMs, around);
+    Rebuilt rebuilt =
+        Rebuilt.from(mirror, origins, found.index(), newestIndex, backupTimeMs, around);
     RestoredLog log = rebuilt.log();
     String admin = rebuilt.adminKey().subject().principal();
     String note =
@@ -225,7 +228,7 @@ public final class Restoring implements AutoCloseable {
   }
 
   private void addDenials(String source, View view, Basis basis) {
-    for (String step : basis.addDenials(view, mirror)) {
+    for (String step : basis.addDenials(view, mirror, origins)) {
       notes.add("From before an earlier restore or override, %s adds: %s".formatted(source, step));
     }
   }

@@ -1,6 +1,7 @@
 package latchkey.restore;
 
 import java.util.List;
+import latchkey.directory.LockOrigins;
 import latchkey.directory.Restore;
 import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
@@ -30,7 +31,7 @@ public final class Basis {
    * If this source knows of changes that an earlier restore or override lost, has the mirror deny
    * what it denies. Gives what that took.
    */
-  public List<String> addDenials(View source, Mirror mirror) {
+  public List<String> addDenials(View source, Mirror mirror, LockOrigins origins) {
     long since = keptBeside(source.index());
     if (!isInAnEarlierEra(source.index())
         || source.index() <= since
@@ -38,7 +39,7 @@ public final class Basis {
       return List.of();
     }
     lost = lost.with(List.of(), source.index());
-    return Restore.addDenials(source, since, mirror);
+    return Restore.addDenials(source, since, mirror, origins);
   }
 
   /** Whether audit records came from an era of which nothing says how much was kept. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import latchkey.consensus.Surroundings;
 import latchkey.consensus.floor.FloorOverride;
+import latchkey.directory.LockOrigins;
 import latchkey.directory.Restore;
 import latchkey.directory.RestoredLog;
 import latchkey.feed.Delta;
@@ -29,7 +30,12 @@ public record Rebuilt(RestoredLog log, long era, JobKey adminKey) {
    * @param groupTimeMs one that the lost directory had reached
    */
   public static Rebuilt from(
-      Mirror mirror, long basis, long newest, long groupTimeMs, Surroundings around) {
+      Mirror mirror,
+      LockOrigins origins,
+      long basis,
+      long newest,
+      long groupTimeMs,
+      Surroundings around) {
     long wallMs = around.loop().wallMs();
     long era = FloorOverride.eraAfter(Eras.of(basis), wallMs);
     var restore = Restore.of(era, basis, newest, mirror.view());
@@ -40,6 +46,7 @@ public record Rebuilt(RestoredLog log, long era, JobKey adminKey) {
     var admin = new Principal(key.subject().principal(), Principal.Kind.JOB, List.of(), true);
     mirror.step(
         new Delta.Edited(new Account(admin, Optional.empty(), List.of(key.stored())).edits()));
-    return new Rebuilt(RestoredLog.of(mirror.view(), restore, groupTimeMs, wallMs), era, key);
+    return new Rebuilt(
+        RestoredLog.of(mirror.view(), restore, origins, groupTimeMs, wallMs), era, key);
   }
 }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import latchkey.api.RecordKind;
+import latchkey.directory.LockOrigins;
 import latchkey.feed.Delta;
 import latchkey.feed.Mirror;
 import latchkey.model.Account;
@@ -33,6 +34,7 @@ import latchkey.wire.Feature;
  */
 public final class Replay {
   private final Mirror mirror;
+  private final LockOrigins origins;
   private final RecordedEdits planner;
   private final Set<String> notes = new LinkedHashSet<>();
 
@@ -41,7 +43,8 @@ public final class Replay {
 
   private final List<Prefix> lostAddresses = new ArrayList<>();
 
-  public Replay(Mirror mirror, RecordedEdits planner) {
+  public Replay(Mirror mirror, LockOrigins origins, RecordedEdits planner) {
+    this.origins = origins;
     this.mirror = mirror;
     this.planner = planner;
   }
@@ -54,7 +57,7 @@ public final class Replay {
         notes.add(
             "The audit log has changes that an earlier restore or override lost. What they denied is denied again.");
       }
-      mark(change.marks(), change.isFromAnEarlierEra());
+      mark(change);
       change.enrolments().forEach(enrolment -> lockIfEnrolled(field(enrolment, "user")));
       change.edits().forEach(this::allowForSecrets);
       List<Recorded> edits =
@@ -83,17 +86,20 @@ public final class Replay {
     return Recorded.of(edit).map(it -> it.kind().word() + ' ' + it.name()).orElse("");
   }
 
-  /** The new era ends every credential, so only locks and the revocations of keys matter. */
-  private void mark(List<Map<String, String>> records, boolean wereLost) {
+  /**
+   * The new era ends every credential, but for keys and for the passwords that an upstream checks.
+   * So other revocations do not matter.
+   */
+  private void mark(LaterRecords.Change change) {
     var marks = new ArrayList<Mark>();
-    for (Map<String, String> record : records) {
+    for (Map<String, String> record : change.marks()) {
       Subject subject = subjectOf(field(record, "subject")).orElse(null);
-      if (subject == null || subject.kind().isCredential()) {
+      if (subject == null) {
         continue;
       }
       String kind = field(record, "kind");
-      if (kind.equals("lock")) {
-        if (wereLost) {
+      if (kind.equals("lock") && !subject.kind().isCredential()) {
+        if (change.isFromAnEarlierEra()) {
           notes.add(
               subject.id()
                   + " is locked, because an earlier restore or override may have lost that lock.");
@@ -101,11 +107,13 @@ public final class Replay {
         marks.add(new Mark(Mark.Kind.LOCK, subject, 0));
       } else if (kind.equals("revoke") && subject.kind() == Subject.Kind.KEY) {
         marks.add(Mark.revoke(subject));
+      } else if (kind.equals("revoke") && !mirror.view().estate().upstreams().isEmpty()) {
+        marks.add(Mark.revoke(subject.owner()));
       } else if (kind.equals("unlock") && mirror.view().marks().lockOn(subject) != 0) {
         notes.add(subject.id() + " stays locked, though the audit log has an unlock.");
       }
     }
-    write(marks);
+    origins.write(marks, change.index(), mirror);
   }
 
   private void allowForSecrets(Map<String, String> edit) {
@@ -118,6 +126,9 @@ public final class Replay {
     if (isDevice && (changed.contains("secret") || changed.contains("second_secret"))) {
       lockIfKnown(
           Subject.device(field(edit, RecordKind.DEVICE.word())), "its secret is an old one");
+    }
+    if (edit.containsKey(RecordKind.UPSTREAM.word()) && changed.contains("secret")) {
+      lockDevicesOf(field(edit, RecordKind.UPSTREAM.word()));
     }
     List<String> kept = words(edit, "keys_after");
     write(
@@ -173,15 +184,20 @@ public final class Replay {
               .values()
               .filter(device -> device.platform().label().equals(name))
               .forEach(device -> lock(Subject.device(device.name()), "its platform is an old one"));
-      case UPSTREAM ->
-          estate
-              .devices()
-              .values()
-              .filter(device -> device.upstream().equals(name))
-              .forEach(device -> lock(Subject.device(device.name()), "its upstream is an old one"));
+      case UPSTREAM -> lockDevicesOf(name);
       case GRANT -> removeGrants(grant -> grant.name().equals(name));
       case ROLE -> removeGrants(grant -> grant.role().equals(name));
     }
+  }
+
+  private void lockDevicesOf(String upstream) {
+    mirror
+        .view()
+        .estate()
+        .devices()
+        .values()
+        .filter(device -> device.upstream().equals(upstream))
+        .forEach(device -> lock(Subject.device(device.name()), "its upstream is an old one"));
   }
 
   /** The box may now pass for another record's, and may have shells from under the lost one. */
@@ -257,9 +273,7 @@ public final class Replay {
   }
 
   private void write(List<Mark> marks) {
-    if (!marks.isEmpty()) {
-      mirror.step(new Delta.Marked(marks));
-    }
+    origins.write(marks, LockOrigins.AN_EDIT, mirror);
   }
 
   private static Optional<Subject> subjectOf(String id) {

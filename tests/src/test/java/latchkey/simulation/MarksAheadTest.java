@@ -22,6 +22,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import latchkey.directory.LockOrigins;
 import latchkey.directory.NoticedDenials;
 import latchkey.feed.Backup;
 import latchkey.feed.Mirror;
@@ -210,7 +211,9 @@ class MarksAheadTest {
     backup.ahead().ifPresent(mirror::accept);
 
     assertThat(backup.heading().timeMs()).isBetween(cutAtMs - 2000, cutAtMs + 500);
-    assertThat(new NoticedDenials(mirror.knowledge(LocalLocks.NONE)).addTo(mirror, mirror.index()))
+    assertThat(
+            new NoticedDenials(mirror.knowledge(LocalLocks.NONE))
+                .addTo(mirror, mirror.index(), new LockOrigins()))
         .containsExactlyInAnyOrder(
             "lock principal:" + BACKUP,
             "revoke " + Population.keyOf(DEPLOY).subject().id(),

@@ -15,6 +15,7 @@ import latchkey.model.Edit;
 import latchkey.model.Keyring;
 import latchkey.model.Layout;
 import latchkey.model.Prefix;
+import latchkey.model.Principal;
 import latchkey.model.Refused;
 import latchkey.server.api.http.Rejection;
 import tools.jackson.core.JacksonException;
@@ -66,6 +67,19 @@ public record RecordedEdits(Keyring keyring, Layout layout, String standInSecret
     return DeviceSecrets.isAStandIn(keyring, device.sealedSecrets().getFirst());
   }
 
+  /**
+   * A sync puts an empty record in a leaver's place, which the log shows as one change. Only the
+   * removal takes the leaver out of grants and requests.
+   */
+  private static Stream<Edit> afterItsRemoval(Edit edit) {
+    return edit instanceof Edit.PutPrincipal(Principal it)
+            && it.synced().isPresent()
+            && it.groups().isEmpty()
+            && it.sso().isEmpty()
+        ? Stream.of(new Edit.RemovePrincipal(it.name()), edit)
+        : Stream.of(edit);
+  }
+
   /** Throws {@link Refused} unless they fit this view, all together. */
   public List<Edit> plan(List<Recorded> records, View view) {
     try {
@@ -88,7 +102,7 @@ public record RecordedEdits(Keyring keyring, Layout layout, String standInSecret
       var specs = new Specs(keyring, layout, 1, view.level());
       return new ChangePlan(
               Json.bind(request, ChangesRequest.class), view.estate(), specs, LocalDate.EPOCH)
-          .edits();
+          .edits().stream().flatMap(RecordedEdits::afterItsRemoval).toList();
     } catch (Rejection | JacksonException e) {
       throw Refused.invalid(String.valueOf(e.getMessage()));
     }

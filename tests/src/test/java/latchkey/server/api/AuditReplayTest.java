@@ -14,6 +14,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.api.ChangesRequest;
 import latchkey.api.Json;
+import latchkey.api.RecordKind;
+import latchkey.directory.LockOrigins;
 import latchkey.directory.Proposal;
 import latchkey.feed.Delta;
 import latchkey.feed.Eras;
@@ -49,6 +51,7 @@ class AuditReplayTest {
 
   private final Mirror lost = new Mirror();
   private final Mirror restored = new Mirror();
+  private final LockOrigins origins = new LockOrigins();
   private final List<String> lines = new ArrayList<>();
 
   @BeforeEach
@@ -195,8 +198,9 @@ class AuditReplayTest {
     restored.step(new Delta.Edited(List.of(new Edit.PutPrincipal(added))));
     var basis = new Basis(restored.view());
 
-    assertThat(basis.addDenials(kept, restored)).isEmpty();
-    assertThat(basis.addDenials(lost.view(), restored)).containsExactly("lock " + ALICE.id());
+    assertThat(basis.addDenials(kept, restored, origins)).isEmpty();
+    assertThat(basis.addDenials(lost.view(), restored, origins))
+        .containsExactly("lock " + ALICE.id());
     assertThat(locked()).containsExactly(ALICE);
   }
 
@@ -256,6 +260,29 @@ class AuditReplayTest {
     assertThat(locked()).containsExactly(ALICE);
   }
 
+  @Test
+  void aRevocationStillKeepsAnOldPasswordOut() {
+    apply(
+        "{'upstreams': [{'name': 'ise', 'servers': ['192.0.2.9'], 'secret': 'sixteen-characters'}]}");
+    record("mark", "kind", "revoke", "subject", ALICE.id(), "index", "9");
+
+    replay();
+
+    assertThat(restored.view().retirements().of(ALICE).isOpen()).isTrue();
+  }
+
+  @Test
+  void aLeaversEmptyRecordIsReplayedWithItsRemoval() {
+    var planner = new RecordedEdits(Sample.KEYRING, LAYOUT, "stand-in");
+    String empty = "{'name': 'alice', 'kind': 'engineer', 'synced': {'by': 'backup', 'id': '7'}}";
+    var record =
+        new RecordedEdits.Recorded(RecordKind.PRINCIPAL, "alice", empty.replace('\'', '"'));
+
+    assertThat(planner.plan(List.of(record), restored.view()))
+        .hasSize(2)
+        .startsWith(new Edit.RemovePrincipal("alice"));
+  }
+
   private void beginAnEra() {
     restored.jumpTo(restored.view().renumbered(Eras.firstIndexOf(7), restored.index()));
   }
@@ -308,7 +335,8 @@ class AuditReplayTest {
   private List<String> replay(long sinceMs) {
     var records = new LaterRecords(new Basis(restored.view()), sinceMs);
     assertThat(lines).allMatch(records::add);
-    var replay = new Replay(restored, new RecordedEdits(Sample.KEYRING, LAYOUT, "stand-in"));
+    var replay =
+        new Replay(restored, origins, new RecordedEdits(Sample.KEYRING, LAYOUT, "stand-in"));
     replay.run(records);
     return replay.notes();
   }

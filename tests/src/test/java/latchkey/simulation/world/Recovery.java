@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import latchkey.directory.LockOrigins;
 import latchkey.directory.NoticedDenials;
 import latchkey.feed.Backup;
 import latchkey.feed.Knowledge;
@@ -58,9 +59,11 @@ public record Recovery(Server server) {
   private void startOn(Mirror mirror, Backup.Contents backup, List<Member> members) {
     Knowledge known = mirror.knowledge(LocalLocks.NONE);
     long basis = mirror.index();
-    new NoticedDenials(known).addTo(mirror, basis);
+    var origins = new LockOrigins();
+    new NoticedDenials(known).addTo(mirror, basis, origins);
     var rebuilt =
-        Rebuilt.from(mirror, basis, known.index(), backup.heading().timeMs(), server.around());
+        Rebuilt.from(
+            mirror, origins, basis, known.index(), backup.heading().timeMs(), server.around());
     for (Member member : members) {
       member.takeRestored(rebuilt.log());
       member.start();
