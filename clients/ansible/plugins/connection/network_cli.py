@@ -4,9 +4,11 @@ Network modules insist that a connection's name ends in network_cli.
 """
 
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
+from ansible.module_utils import connection
 from ansible_collections.ansible.netcommon.plugins.connection import network_cli
 from ansible_collections.latchkey.tokens.plugins.plugin_utils.minting import Minting
 
@@ -26,6 +28,19 @@ extends_documentation_fragment:
 
 
 class Connection(Minting, network_cli.Connection):
+    def update_vars(self, variables: dict[str, Any]) -> None:
+        super().update_vars(variables)
+        # Ansible keeps one process, with one shell, for each address, port and user.
+        self._play_context.remote_user = self._shell_name()
+
+    def reset(self) -> None:
+        """Ansible resets only the first of a host's processes."""
+        for path in self._shells():
+            if path != self._socket_path:
+                with suppress(connection.ConnectionError):
+                    connection.Connection(path).close()
+        super().reset()
+
     @property
     def ssh_type_conn(self) -> Any:
         """Paramiko's plugin or libssh's. The shell and each file copy log in by the same method."""
@@ -36,6 +51,7 @@ class Connection(Minting, network_cli.Connection):
 
     def _log_in(self, ssh: Any, connect: Callable[[], Any]) -> Any:
         minted = self._mint()
+        self._note_shell(self._socket_path)
         ssh.set_option("remote_user", minted.user)
         ssh.set_option("password", minted.token)
         ssh.set_option("look_for_keys", False)

@@ -2,13 +2,14 @@
 
 import os
 import socket
+import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
 from ansible.plugins.connection import ssh
 from ansible.utils.path import makedirs_safe, unfrackpath
-from ansible_collections.latchkey.tokens.plugins.plugin_utils.minting import Minting
+from ansible_collections.latchkey.tokens.plugins.plugin_utils.minting import Minting, digest
 
 DOCUMENTATION = """
 name: ssh
@@ -24,13 +25,26 @@ extends_documentation_fragment: [latchkey.tokens.options, latchkey.tokens.option
 _METHODS = b"PreferredAuthentications=keyboard-interactive,password"
 
 
+def _control_path(socket_path: str) -> str:
+    return f'ControlPath="{socket_path.replace("%", "%%")}"'
+
+
 class Connection(Minting, ssh.Connection):
     """Ansible starts ssh several times for a task. Only a start that will log in needs a token."""
 
-    def __init__(self, *args: Any, **kwargs: Any) -> None:
-        super().__init__(*args, **kwargs)
-        # A reset comes from the playbook's own process, and all else from its workers.
-        self._playbook_pid = kwargs.get("ansible_playbook_pid") or os.getpid()
+    def set_options(
+        self, task_keys: Any = None, var_options: Any = None, direct: Any = None
+    ) -> None:
+        super().set_options(task_keys=task_keys, var_options=var_options, direct=direct)
+        # Ansible would look for that user's home, and skip a `become` to that user.
+        self.set_option("remote_user", None)
+
+    def reset(self) -> None:
+        """Ansible 2.14 gives a reset its variables unexpanded, so they name no socket."""
+        for path in self._shells():
+            stop = [self.get_option("ssh_executable"), "-o", _control_path(path), "-O", "stop", "_"]
+            subprocess.run(stop, stdin=subprocess.DEVNULL, capture_output=True, check=False)
+        self.close()
 
     def _build_command(self, binary: str, subsystem: str, *other_args: Any) -> list[bytes]:
         # Any password will do to have Ansible prepare for one. This one is never sent.
@@ -41,7 +55,7 @@ class Connection(Minting, ssh.Connection):
         command = super()._build_command(binary, subsystem, *other_args)
         # Where an option is given twice, ssh takes the first.
         first = command.index(os.fsencode(binary)) + 1
-        shared = os.fsencode(f'ControlPath="{self._control_socket().replace("%", "%%")}"')
+        shared = os.fsencode(_control_path(self._control_socket()))
         return [*command[:first], b"-o", _METHODS, b"-o", shared, *command[first:]]
 
     def _bare_run(self, cmd: list[bytes], *args: Any, **kwargs: Any) -> Any:
@@ -51,6 +65,7 @@ class Connection(Minting, ssh.Connection):
                 option = "BatchMode=yes"
             else:
                 minted = self._mint()
+                self._note_shell(self._control_socket())
                 self.set_option("password", minted.token)
                 option = f'User="{minted.user}"'
             at = cmd.index(_METHODS)
@@ -68,9 +83,7 @@ class Connection(Minting, ssh.Connection):
         """One for each run and key, lest a job works in a shell that another has opened."""
         folder = unfrackpath(self.get_option("control_path_dir"))
         makedirs_safe(folder, 0o700)
-        who = f"{self._device()} {self.get_option('latchkey_key')}"
-        path = self._create_control_path(self.host, self.port, who, pid=self._playbook_pid)
-        return path % {"directory": folder}
+        return os.path.join(folder, digest(self._shell_name(), self.host, self.get_option("port")))
 
     @contextmanager
     def _holding_shared_connection(self) -> Iterator[bool]:

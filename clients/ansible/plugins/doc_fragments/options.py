@@ -24,6 +24,9 @@ options:
     description: The device's name in the inventory. Ansible sets it.
     type: str
     vars: [{name: inventory_hostname}]
+  latchkey_run_folder:
+    description: The run's own temporary folder. The plugin sets it.
+    type: str
   latchkey_servers:
     description: The servers' URLs. By default, LATCHKEY_SERVERS or those of the last login.
     type: list

@@ -1,9 +1,15 @@
 """What both connection plugins share."""
 
+import hashlib
+from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
+from ansible import constants
 from ansible.errors import AnsibleAuthenticationFailure, AnsibleConnectionFailure, AnsibleError
+from ansible.parsing.dataloader import DataLoader
 from ansible.plugins.connection import ConnectionBase
+from ansible.template import Templar
 
 try:
     import latchkey
@@ -13,6 +19,38 @@ except ImportError:
     ) from None
 
 
+def digest(*parts: object) -> str:
+    """Short enough for the name of a socket."""
+    return hashlib.sha256(repr([str(it) for it in parts]).encode()).hexdigest()[:16]
+
+
+def _device_of_delegate(delegate: str, variables: dict[str, Any]) -> str:
+    """Ansible expands a delegate's variables with the inventory_hostname of the task's own host."""
+
+    def value(name: str, among: dict[str, Any]) -> Any:
+        return Templar(loader=DataLoader(), variables=among).template(among.get(name, ""))
+
+    given = variables["ansible_delegated_vars"][delegate]
+    meant = {**given, "inventory_hostname": delegate}
+    if any(value(it, given) != value(it, meant) for it in ("ansible_host", "ansible_ssh_host")):
+        raise AnsibleError(
+            f"The address of {delegate} depends on inventory_hostname, so a delegated task would"
+            " take its token to another host. Use inventory_hostname_short"
+        )
+    device = value("latchkey_device", meant) or delegate
+    hosts = variables["hostvars"]
+    its_own = hosts[delegate].get("latchkey_device") if delegate in hosts else None
+    if (
+        delegate != variables["inventory_hostname"]
+        and device == value("latchkey_device", variables)
+        and device != (its_own or delegate)
+    ):
+        raise AnsibleError(
+            f"{delegate} would get a token for {device}. Set latchkey_device in the inventory"
+        )
+    return device
+
+
 class Minting(ConnectionBase):
     """A connection that knows its device, and can mint for it."""
 
@@ -20,9 +58,35 @@ class Minting(ConnectionBase):
         self, task_keys: Any = None, var_options: Any = None, direct: Any = None
     ) -> None:
         super().set_options(task_keys=task_keys, var_options=var_options, direct=direct)
-        # A delegated task has the variables of its delegate, except for inventory_hostname.
-        if delegate := (task_keys or {}).get("delegate_to"):
-            self.set_option("latchkey_inventory_name", delegate)
+        self._delegate = (task_keys or {}).get("delegate_to")
+        if not self.get_option("latchkey_run_folder"):
+            self.set_option("latchkey_run_folder", constants.DEFAULT_LOCAL_TMP)
+
+    def update_vars(self, variables: dict[str, Any]) -> None:
+        """Ansible calls this for each task, after set_options, with all of the task's variables."""
+        if self._delegate:
+            self.set_option("latchkey_inventory_name", self._delegate)
+            self.set_option("latchkey_device", _device_of_delegate(self._delegate, variables))
+        super().update_vars(variables)
+
+    def _shell_name(self) -> str:
+        """Tasks may share a shell only if they agree on this. Process ids repeat, and it does not."""
+        options = (self.get_option(f"latchkey_{it}") for it in ("run_folder", "servers", "key"))
+        return digest(self._device(), *options)
+
+    def _note_shell(self, socket_path: str) -> None:
+        with suppress(FileExistsError):
+            (self._notes() / digest(socket_path)).symlink_to(socket_path)
+
+    def _shells(self) -> list[str]:
+        """The sockets of all that this run has open on this host, under whichever key."""
+        return [str(note.readlink()) for note in self._notes().iterdir() if note.exists()]
+
+    def _notes(self) -> Path:
+        host = digest(self.get_option("latchkey_inventory_name"))
+        folder = Path(self.get_option("latchkey_run_folder"), f"latchkey-{host}")
+        folder.mkdir(exist_ok=True)
+        return folder
 
     def _device(self) -> str:
         return self.get_option("latchkey_device") or self.get_option("latchkey_inventory_name")

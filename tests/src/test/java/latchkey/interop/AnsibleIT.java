@@ -111,6 +111,36 @@ class AnsibleIT {
   }
 
   @Test
+  void aTemplateForTheDeviceNamesTheDelegate() throws Exception {
+    startHosts(2);
+    startHost("alias", "host-2");
+    Files.writeString(
+        home.resolve("names.yaml"),
+        "latchkey_device: \"{{ inventory_hostname | replace('alias', 'host-2') }}\"");
+
+    station.succeed(PLAYS + "delegate.yaml -e @names.yaml");
+
+    assertThat(hosts.getFirst().passwords()).isEmpty();
+    assertOneSignInAndLogins(2);
+  }
+
+  @Test
+  void eachKeyHasItsOwnShellThroughNetworkCliAndAResetEndsBoth() throws Exception {
+    Tool.CISCO_IOS.require();
+    LabFile.Job other = operators.next();
+    try (var router = new Router(home, lab.file(), "west-eos-0", "west")) {
+      station.trust(router.knownHostsLine());
+      list("west-eos-0", router.port());
+
+      station.succeed(PLAYS + "two-keys.yaml -e other_key=" + other.key());
+
+      assertThat(router.events("login"))
+          .map(it -> it.substring(0, it.indexOf('+')))
+          .containsExactly(station.job().name(), other.name(), other.name());
+    }
+  }
+
+  @Test
   void theExampleLogsInOnceForEachRunAndShowsNoSecret() throws Exception {
     startHosts(1);
 

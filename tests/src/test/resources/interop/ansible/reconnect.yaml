@@ -1,6 +1,9 @@
 - hosts: all
   gather_facts: false
   connection: latchkey.tokens.ssh
+  vars:
+    latchkey_device: "{{ inventory_hostname_short }}"
+    ansible_user: nobody
   tasks:
     - ansible.builtin.raw: show version
       vars:
