@@ -269,6 +269,7 @@ paths:
       summary: Where a region's devices have their home, and how far they have moved. For any sign-in.
       parameters:
         - {name: region, in: query, required: true, schema: {type: string}}
+        - {name: version, in: query, schema: {type: integer, format: int64, minimum: 0}, description: A server that has yet to hear of the order with this version answers no_lease.}
       responses:
         "200":
           description: As far as this server knows.

@@ -382,8 +382,13 @@ public final class Client {
 
   /** Where a region's devices have their home, and how far they have moved. */
   public CompletableFuture<DrainReply> drainOf(String credential, String region) {
-    return call(
-        get("/v1/homes?region=" + URLEncoder.encode(region, UTF_8), credential), DrainReply.class);
+    return drainOf(credential, region, 0);
+  }
+
+  /** The same, from a server that knows of the order with this {@link DrainReply#version}. */
+  CompletableFuture<DrainReply> drainOf(String credential, String region, long version) {
+    String query = URLEncoder.encode(region, UTF_8) + (version == 0 ? "" : "&version=" + version);
+    return call(get("/v1/homes?region=" + query, credential), DrainReply.class);
   }
 
   private Request get(String path, @Nullable String credential) {

@@ -39,11 +39,7 @@ public final class Drainer {
   public DrainReply run(Duration limit) throws InterruptedException {
     long endNs = System.nanoTime() + limit.toNanos();
     while (true) {
-      DrainReply reply =
-          answerTo(
-              savedAt == 0
-                  ? client.drain(credential, request)
-                  : client.drainOf(credential, request.region()));
+      DrainReply reply = answerTo(savedAt == 0 ? client.drain(credential, request) : look());
       if (reply != null && hasFinished(reply)) {
         if (!reply.lost() && !request.to().equals(request.region())) {
           Thread.sleep(UNTIL_ALL_KNOW);
@@ -58,6 +54,17 @@ public final class Drainer {
       }
       Thread.sleep(GAP);
     }
+  }
+
+  /** Servers of 0.5.0 take no version, so it is sent only once one has shown itself behind. */
+  private CompletableFuture<DrainReply> look() {
+    return client
+        .drainOf(credential, request.region())
+        .thenCompose(
+            reply ->
+                reply.version() < savedAt
+                    ? client.drainOf(credential, request.region(), savedAt)
+                    : CompletableFuture.completedFuture(reply));
   }
 
   private boolean hasFinished(DrainReply reply) {

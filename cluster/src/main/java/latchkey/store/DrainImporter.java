@@ -107,7 +107,10 @@ final class DrainImporter {
   private void report(Drain drain) {
     int next = drain.begun();
     boolean hasMore = next < drain.steps() && drain.receiverOf(next).equals(shard);
-    var news = new Drains.Progress(drain.id(), hasMore ? next + 1 : next, next);
+    Life life = state.drains.life(state.outages.restartedAtMs());
+    var news =
+        new Drains.Progress(
+            drain.id(), hasMore ? next + 1 : next, next, hasMore ? life.stamp(state.level()) : 0);
     if (!reporting && !news.equals(told)) {
       reporting = true;
       CompletableFuture<?> ready =

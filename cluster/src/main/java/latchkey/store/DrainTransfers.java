@@ -19,6 +19,7 @@ import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.store.logins.Entry;
 import latchkey.wire.Codec;
+import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,10 @@ final class DrainTransfers {
   private final Layout.Shard shard;
   private Layout layout;
   private List<Parcel> outgoing = List.of();
+
+  /** The lines of those parcels, once one has been asked about. No snapshot holds them. */
+  private @Nullable NamedLines outgoingLines;
+
   private Receipt received = new Receipt(0, 0, 0, 0, false);
 
   /** The index at which the last step that left this shard began. */
@@ -102,11 +107,43 @@ final class DrainTransfers {
     return Math.max(restartedAtMs, named().terms().loss().lastEndOfTokensMs());
   }
 
+  Life life(long restartedAtMs) {
+    return new Life(forgotAtMs(restartedAtMs));
+  }
+
+  /**
+   * A yes for a line that has left in the step under way. The receiver may have given its port to a
+   * newer login, so any later mark that may have hit such a one ends it.
+   */
+  Optional<LineSummary> yesForOutgoing(Line line, View by, long nowMs) {
+    if (outgoing.isEmpty() || !isCarried(line)) {
+      return Optional.empty();
+    }
+    if (outgoingLines == null) {
+      outgoingLines = new NamedLines(tokens.home);
+      for (Parcel parcel : outgoing) {
+        outgoingLines.add(parcel, true, nowMs);
+      }
+    }
+    return Optional.of(outgoingLines.summary(line, by, nowMs)).filter(it -> it.refusal().isEmpty());
+  }
+
+  /** Whether the sender of the step under way may still answer for the line. */
+  private boolean isCarried(Line line) {
+    Drain moving = mirror.view().drains().moving();
+    return moving != null
+        && Feature.READS_AT_THE_SENDER.isOnAt(mirror.level())
+        && moving.needs(shard.region())
+        && (line.mayBeKeptAnywhere() || moving.region() == regionOf(line))
+        && layout().carrying(moving.region(), line.device()) != null;
+  }
+
   /** Whether a line that was listed in this region may be in another by now. */
   boolean mayHaveTaken(Line line) {
     return (layout().keeperOf(shard.region(), line.device()) != shard.region()
             && !layout().drains().isLost(shard.region()))
-        || (isMoving(line) && isElsewhere(line));
+        || (isMoving(line) && isElsewhere(line))
+        || isCarried(line);
   }
 
   /** Whether a drain is taking the devices of the line's region to this one, or from it. */
@@ -209,7 +246,7 @@ final class DrainTransfers {
     } else if (parcel.number() < next) {
       return;
     }
-    boolean inDoubt = parcel.leftAtMs() < forgotAtMs(restartedAtMs);
+    boolean inDoubt = life(restartedAtMs).mayHaveHad(parcel, due.begunIn());
     tokens.takeBack(parcel.tokens());
     tokens.adopt(inDoubt ? List.of() : parcel.tokens(), parcel.newestMint());
     tokens.adoptReceipts(parcel.receipts(), nowMs - parcel.leftAtMs());
@@ -230,7 +267,12 @@ final class DrainTransfers {
   void restore(DataInputStream in) throws IOException {
     leftAtIndex = in.readLong();
     received = RECEIPTS.readAll(in).getFirst();
-    outgoing = PARCELS.readAll(in);
+    hold(PARCELS.readAll(in));
+  }
+
+  private void hold(List<Parcel> parcels) {
+    outgoing = parcels;
+    outgoingLines = null;
   }
 
   /** Logins whose step was called off go back in the book. Its tokens may have been spent. */
@@ -242,7 +284,7 @@ final class DrainTransfers {
       outgoing.forEach(
           parcel -> parcel.entries().forEach(it -> named().book.merge(it, true, true, nowMs)));
     }
-    outgoing = List.of();
+    hold(List.of());
   }
 
   /** Only a shard that has lost state finds a step of its own done before it has sent it. */
@@ -258,7 +300,7 @@ final class DrainTransfers {
       Predicate<String> leaving = device -> drain.stepOf(device, layout()) == step;
       var label = new Growth.Step(0, step);
       leftAtIndex = drain.movedAt();
-      outgoing =
+      hold(
           Parcel.pack(
               label,
               tokens.sendAbroad(tokensOf(drain, leaving), drain.receiverOf(step), label),
@@ -266,7 +308,7 @@ final class DrainTransfers {
               tokens.newestMint(),
               named().remove(leaving, line -> goesWith(drain, regionOf(line))),
               named().terms(),
-              nowMs);
+              nowMs));
     }
   }
 

@@ -117,8 +117,11 @@ final class Importer {
       return;
     }
     boolean hasMore = next < transfers.end(own);
+    long life = transfers.life(state.outages.restartedAtMs()).stamp(state.level());
     var news =
-        new Told(own.at(hasMore ? next + 1 : next, next), state.mirror.view().marks().horizon());
+        new Told(
+            hasMore ? own.during(next, life) : own.at(next, next),
+            state.mirror.view().marks().horizon());
     if (!news.equals(told)) {
       reporting = true;
       CompletableFuture<?> checked =

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Function;
 import latchkey.consensus.Replica;
 import latchkey.consensus.Surroundings;
+import latchkey.model.Drains;
 import latchkey.model.Layout;
 import latchkey.model.Lineages;
 import latchkey.model.LocalLock;
@@ -16,8 +17,9 @@ import latchkey.model.LockHeirs;
 import latchkey.wire.Feature;
 
 /**
- * Sends a local lock after a box that has left the witness's region (P15). The other witness takes
- * it under the same number, so one mark settles it in both. Everything here runs on the loop.
+ * Sends a local lock after a box that has left the witness's region, by an edit or a drain (P15).
+ * The other witness takes it under the same number, so one mark settles it in both. Everything here
+ * runs on the loop.
  */
 final class LockCourier {
   private static final long RETRY_MS = 500;
@@ -34,6 +36,7 @@ final class LockCourier {
   private final Set<String> underWay = new HashSet<>();
   private LocalLocks locksSeen = LocalLocks.NONE;
   private Lineages lineagesSeen = Lineages.NONE;
+  private Drains drainsSeen = Drains.NONE;
 
   LockCourier(
       Surroundings around,
@@ -50,11 +53,21 @@ final class LockCourier {
   @SuppressWarnings("ReferenceEquality")
   void progressed() {
     var estate = state.mirror.view().estate();
+    Drains drains = state.mirror.view().drains();
     if (Feature.LOCAL_LOCKS_THAT_FOLLOW.isOnAt(state.level())
-        && (locksSeen != state.localLocks() || lineagesSeen != estate.lineages())) {
+        && (locksSeen != state.localLocks()
+            || lineagesSeen != estate.lineages()
+            || drainsSeen != drains)) {
+      drainsSeen = drains;
       locksSeen = state.localLocks();
       lineagesSeen = estate.lineages();
       due = LockHeirs.goneFrom(around.self().region(), locksSeen.all(), estate);
+      if (!locksSeen.all().isEmpty()) {
+        Layout layout = around.layout();
+        drains
+            .actingFor(layout.indexOf(around.self().region()))
+            .forEach(region -> due.put(layout.nameOf(region), locksSeen.all()));
+      }
       delivered.keySet().retainAll(due.keySet());
       send();
     }

@@ -303,7 +303,10 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   private CompletableFuture<LoginPage> page(StoreRequest.ListLogins list) {
     return importer
         .await(
-            () -> !state.transfers.isDue() && !state.drains.isDueAt(list.markIndex()), CATCH_UP_MS)
+            () ->
+                list.query().toDisconnect()
+                    || (!state.transfers.isDue() && !state.drains.isDueAt(list.markIndex())),
+            CATCH_UP_MS)
         .thenCompose(_ -> replica.barrier())
         .thenApply(_ -> state.page(list));
   }
@@ -506,9 +509,10 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
                 line ->
                     Optional.of(state.lines().summary(line, by, nowMs).knowing(known))
                         .filter(wanted)
-                        .filter(_ -> !state.isMisnamed(line, markIndex))
                         .filter(_ -> !state.transfers.isElsewhere(line.device()))
-                        .filter(summary -> state.drains.mayGive(line, summary)))
+                        .filter(summary -> state.drains.mayGive(line, summary))
+                        .or(() -> state.drains.yesForOutgoing(line, by, nowMs))
+                        .filter(_ -> !state.isMisnamed(line, markIndex)))
             .toList());
   }
 

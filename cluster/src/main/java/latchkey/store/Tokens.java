@@ -155,7 +155,7 @@ final class Tokens {
 
   final Holdings unspentHeld = new Holdings();
   final Holdings receiptsHeld = new Holdings();
-  private final Home home;
+  final Home home;
   private final Mirror mirror;
   private final Supplier<Lines> lines;
   private final SequencedMap<Digest, Unspent> unspent = new LinkedHashMap<>();

@@ -247,9 +247,10 @@ final class Transfers {
         || mirror.index() < parcel.terms().markIndex()) {
       throw new Refused(Refusal.CONFLICT);
     }
-    tokens.adopt(
-        parcel.leftAtMs() < restartedAtMs ? List.of() : parcel.tokens(), parcel.newestMint());
-    freight().add(parcel, parcel.leftAtMs() < restartedAtMs, nowMs);
+    Life life = own.begunIn() == 0 ? new Life(restartedAtMs) : life(restartedAtMs);
+    boolean again = life.mayHaveHad(parcel, own.begunIn());
+    tokens.adopt(again ? List.of() : parcel.tokens(), parcel.newestMint());
+    freight().add(parcel, again, nowMs);
     if (!parcel.isLast()) {
       return;
     }
@@ -266,10 +267,14 @@ final class Transfers {
     if (inDoubt) {
       inDoubt = false;
       boolean endsTokens = parcel.leftAtMs() < loss().lastEndOfTokensMs() + Tokens.CLOCK_SLACK_MS;
-      if (endsTokens || parcel.leftAtMs() < restartedAtMs || !tellsLossesApart()) {
+      if (endsTokens || again || !tellsLossesApart()) {
         distrust(loss().markIndex(), endsTokens, nowMs);
       }
     }
+  }
+
+  Life life(long restartedAtMs) {
+    return new Life(Math.max(restartedAtMs, inDoubt ? loss().lastEndOfTokensMs() : 0));
   }
 
   /** The sender has found out that it had lost state before it packed the last step, or since. */

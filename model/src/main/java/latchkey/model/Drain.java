@@ -1,5 +1,7 @@
 package latchkey.model;
 
+import latchkey.wire.Since;
+
 /**
  * Which region keeps one region's tokens and logins, and how far they have got on their way there.
  *
@@ -13,9 +15,17 @@ package latchkey.model;
  * @param lostAt the index at which an admin called the region lost, or 0 if it is not
  * @param splitAt the newest index at which its devices got a new home that the old one may not have
  *     heard of, or 0
+ * @param begunIn the life of the receiver in which it began the step under way, or 0 if unknown
  */
 public record Drain(
-    Plan plan, long id, int begun, int done, long movedAt, long lostAt, long splitAt) {
+    Plan plan,
+    long id,
+    int begun,
+    int done,
+    long movedAt,
+    long lostAt,
+    long splitAt,
+    @Since(6) long begunIn) {
   /**
    * Regions are given by their place in the layout.
    *
@@ -144,6 +154,10 @@ public record Drain(
   /** The region that keeps what this one would keep under the device's name. */
   int keeperOf(String device, Layout layout) {
     return isMoving() && stepOf(device, layout) >= begun ? plan.from : plan.to;
+  }
+
+  boolean passesOn(int giver, int taker) {
+    return needs(taker) && (plan.region == giver || (isMoving() && plan.from == giver));
   }
 
   /** Whether that region keeps some of the devices, or is about to. */

@@ -3,7 +3,9 @@ package latchkey.model;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import latchkey.wire.Since;
 import org.jspecify.annotations.Nullable;
 
 /** The newest {@link Drain} of each region that has had one. At most one of them is moving. */
@@ -19,7 +21,7 @@ public record Drains(List<Drain> all) {
   public record Order(Drain.Plan plan, boolean lost, long saw) {}
 
   /** What the shard that receives a step says of the drain with this id. */
-  public record Progress(long id, int begun, int done) {}
+  public record Progress(long id, int begun, int done, @Since(6) long begunIn) {}
 
   public Drains {
     all = List.copyOf(all);
@@ -59,6 +61,12 @@ public record Drains(List<Drain> all) {
   public boolean isBusy(int region) {
     Drain moving = moving();
     return moving != null && moving.needs(region);
+  }
+
+  /** The other regions that keep its devices, or are taking devices over from it. */
+  public IntStream actingFor(int region) {
+    return IntStream.range(0, Layout.REGIONS)
+        .filter(other -> other != region && find(it -> it.passesOn(region, other)) != null);
   }
 
   /** See {@link Drain#splitAt}. */
@@ -115,7 +123,15 @@ public record Drains(List<Drain> all) {
       return this;
     }
     return with(
-        new Drain(old.plan(), old.id(), news.begun, news.done, index, old.lostAt(), old.splitAt()));
+        new Drain(
+            old.plan(),
+            old.id(),
+            news.begun,
+            news.done,
+            index,
+            old.lostAt(),
+            old.splitAt(),
+            news.begunIn));
   }
 
   /**
@@ -137,7 +153,7 @@ public record Drains(List<Drain> all) {
               ? "The devices of " + other.plan().name() + " are still moving."
               : "Only one region is drained at a time. Undrain " + other.plan().name() + " first.");
     }
-    return with(new Drain(plan, index, 0, 0, index, 0, splitAt(plan.name())));
+    return with(new Drain(plan, index, 0, 0, index, 0, splitAt(plan.name()), 0));
   }
 
   /** Devices that the lost region kept for another go back to that one, unless it is lost too. */
@@ -146,7 +162,14 @@ public record Drains(List<Drain> all) {
     if (old != null && hasLeft(plan.region())) {
       return with(
           new Drain(
-              old.plan(), old.id(), old.begun(), old.done(), old.movedAt(), index, old.splitAt()));
+              old.plan(),
+              old.id(),
+              old.begun(),
+              old.done(),
+              old.movedAt(),
+              index,
+              old.splitAt(),
+              0));
     }
     Drains next = with(atOnce(plan, plan.to(), index, index));
     for (Drain guest : all) {
@@ -165,7 +188,7 @@ public record Drains(List<Drain> all) {
   }
 
   private static Drain atOnce(Drain.Plan plan, int to, long lostAt, long index) {
-    return new Drain(plan.atOnceTo(to), index, 0, 0, index, lostAt, index);
+    return new Drain(plan.atOnceTo(to), index, 0, 0, index, lostAt, index, 0);
   }
 
   private Drains with(Drain drain) {

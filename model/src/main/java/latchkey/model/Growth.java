@@ -3,6 +3,7 @@ package latchkey.model;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import latchkey.wire.Since;
 
 /**
  * One addition of shards to a region, and how far it has got.
@@ -17,9 +18,17 @@ import java.util.stream.IntStream;
  * @param slices the number of steps for each pair of an old shard and an added one
  * @param begun this many steps have begun
  * @param done this many have arrived: as many as have begun, or one fewer
+ * @param begunIn as in a {@link Drain}
  */
 public record Growth(
-    int region, int from, int to, int slices, int begun, int done, List<Address> addresses) {
+    int region,
+    int from,
+    int to,
+    int slices,
+    int begun,
+    int done,
+    List<Address> addresses,
+    @Since(6) long begunIn) {
   /** Where the processes of one region dial an added member. */
   public record Address(String member, String dialledFrom, String host, int port) {
     public Address {
@@ -59,6 +68,11 @@ public record Growth(
         || begun > (to - from) * from * slices) {
       throw Refused.invalid("A growth takes one step at a time.");
     }
+  }
+
+  public Growth(
+      int region, int from, int to, int slices, int begun, int done, List<Address> addresses) {
+    this(region, from, to, slices, begun, done, addresses, 0);
   }
 
   /** For a region with this many devices. */
@@ -103,6 +117,11 @@ public record Growth(
 
   public Growth at(int nowBegun, int nowDone) {
     return new Growth(region, from, to, slices, nowBegun, nowDone, addresses);
+  }
+
+  /** With this step under way, which its receiver has begun in this life. */
+  public Growth during(int step, long life) {
+    return new Growth(region, from, to, slices, step + 1, step, addresses, life);
   }
 
   /** The step that has taken the device from this shard, which was its home, or else -1. */

@@ -129,10 +129,15 @@ public record Layout(List<Region> regions, Growths growths) {
 
   /** Whether this line of the device is in the step under way of a drain or a growth. */
   public boolean isOnItsWay(Device device, Line line) {
-    int region = line.standIn() < 0 ? indexOf(device.region()) : line.standIn();
+    int region = regionOf(device, line);
     int keeper = keeperOf(region, device.name());
     return carrying(region, device.name()) != null
         || growths.isCarrying(device.name(), keeper, regions.get(keeper).shards());
+  }
+
+  /** The region that would keep this line of the device, if none were drained. */
+  public int regionOf(Device device, Line line) {
+    return line.standIn() < 0 ? indexOf(device.region()) : line.standIn();
   }
 
   public Drains drains() {

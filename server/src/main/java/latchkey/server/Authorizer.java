@@ -286,13 +286,15 @@ public final class Authorizer {
     Line line = asker.line();
     boolean doubted =
         cache.dead.lastReason(line) != null || (pauses.read().hasJustWoken() && !isUnmarked(line));
-    return readsOf(asker).read(line, doubted && Feature.LOGIN_NAMES.isOnAt(core.mirror.level()));
+    var atHome =
+        readsOf(asker).read(line, doubted && Feature.LOGIN_NAMES.isOnAt(core.mirror.level()));
+    return LoginSearch.orAtTheSender(core, asker, atHome, this::readsOf);
   }
 
   private CompletableFuture<LineSummary> readForAnExec(Asker asker) {
     return asker.line().mayBeKeptAnywhere() && Feature.LOGIN_NAMES.isOnAt(core.mirror.level())
         ? new LoginSearch(core, asker, this::readsOf).run()
-        : readsOf(asker).read(asker.line());
+        : read(asker);
   }
 
   private LineReads readsOf(Asker asker) {

@@ -34,13 +34,13 @@ public final class Draining {
    * @param to the region itself, to take its devices back
    */
   public CompletableFuture<List<String>> order(
-      SignIn by, int region, int to, boolean lost, String source) {
+      SignIn by, int region, int to, boolean lost, String source, Arrival arrival) {
     return core.loop.call(
         () ->
-            core.directory
-                .checkMajority()
+            arrival
+                .waitFor(core.directory.checkMajority())
                 .thenCompose(changes::viewAt)
-                .thenCompose(_ -> orderIfReady(by, plan(region, to, lost), source)));
+                .thenCompose(_ -> orderIfReady(by, plan(region, to, lost), source, arrival)));
   }
 
   private Drains.Order plan(int region, int to, boolean lost) {
@@ -57,10 +57,14 @@ public final class Draining {
   }
 
   private CompletableFuture<List<String>> orderIfReady(
-      SignIn by, Drains.Order order, String source) {
+      SignIn by, Drains.Order order, String source, Arrival arrival) {
     Drain moving = core.view().drains().moving();
     if (core.view().drains().follow(order)) {
       return completedFuture(List.of());
+    } else if (arrival.limit(order.saw()) < order.saw()) {
+      throw new Refused(
+          Refusal.CONFLICT,
+          "This order was held up, and another drain or undrain came meanwhile. Look at the status, and try again.");
     } else if (!order.lost()
         && moving != null
         && moving.region() == order.plan().region()

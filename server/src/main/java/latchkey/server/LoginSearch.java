@@ -6,7 +6,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import latchkey.model.Drain;
 import latchkey.model.Layout;
+import latchkey.model.Line;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Standing;
@@ -18,6 +20,7 @@ import latchkey.store.LineSummary;
  */
 final class LoginSearch {
   private static final long HOME_FIRST_MS = 100;
+  private static final long RECEIVER_FIRST_MS = 500;
 
   private final Core core;
   private final Asker asker;
@@ -30,11 +33,45 @@ final class LoginSearch {
     this.reads = reads;
   }
 
+  /** The holder's answer. If that is slow in a drain's step, a yes of the sender's will do. */
+  static CompletableFuture<LineSummary> orAtTheSender(
+      Core core,
+      Asker asker,
+      CompletableFuture<LineSummary> atHome,
+      Function<Layout.Shard, LineReads> reads) {
+    Layout layout = core.around.layout();
+    Line line = asker.line();
+    Drain drain = layout.carrying(layout.regionOf(asker.device(), line), line.device());
+    if (drain == null) {
+      return atHome;
+    }
+    CompletableFuture<LineSummary> first = new CompletableFuture<>();
+    var _ = atHome.thenAccept(first::complete);
+    var _ =
+        core.failingAfter(RECEIVER_FIRST_MS, Refusal.NO_STORE, atHome.copy())
+            .exceptionallyCompose(
+                // In a cut, the step may long be done, and the line closed at its new home.
+                _ ->
+                    core.lease.standing() == Standing.CURRENT
+                        ? reads.apply(drain.senderOf(drain.done())).read(line)
+                        : atHome)
+            .thenAccept(first::complete)
+            .exceptionallyCompose(_ -> atHome.thenAccept(first::complete))
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    first.completeExceptionally(failure);
+                  }
+                });
+    return first;
+  }
+
   /** Any region's yes, or else whatever came from the home. */
   CompletableFuture<LineSummary> run() {
     long untilMs = core.loop.monotonicMs() + Core.HOLD_MS;
     Layout.Shard home = core.around.layout().homeOf(asker.device());
-    CompletableFuture<LineSummary> atHome = ask(home);
+    CompletableFuture<LineSummary> atHome =
+        noting(orAtTheSender(core, asker, reads.apply(home).read(asker.line()), reads));
     core.failingAfter(HOME_FIRST_MS, Refusal.NO_STORE, atHome)
         .handle(
             (summary, failure) ->
@@ -76,16 +113,17 @@ final class LoginSearch {
   }
 
   private CompletableFuture<LineSummary> ask(Layout.Shard shard) {
-    return reads
-        .apply(shard)
-        .read(asker.line())
-        .thenApply(
-            summary -> {
-              if (summary.refusal().isEmpty()) {
-                found.complete(summary);
-              }
-              return summary;
-            });
+    return noting(reads.apply(shard).read(asker.line()));
+  }
+
+  private CompletableFuture<LineSummary> noting(CompletableFuture<LineSummary> answer) {
+    return answer.thenApply(
+        summary -> {
+          if (summary.refusal().isEmpty()) {
+            found.complete(summary);
+          }
+          return summary;
+        });
   }
 
   /** A local lock is final. */

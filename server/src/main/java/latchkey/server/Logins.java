@@ -122,7 +122,7 @@ public final class Logins {
                                 () -> senderOf(named, protocolId, attributes),
                                 shard.equals(token.shard()) ? record : Deposit.NO_RECORD,
                                 startMs))
-                    .from(named.line().device(), startMs + Core.DEVICE_PATIENCE_MS))
+                    .from(named.line(), startMs + Core.DEVICE_PATIENCE_MS))
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {

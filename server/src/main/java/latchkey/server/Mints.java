@@ -221,7 +221,7 @@ public final class Mints {
                         user,
                         issued.expiresAtMs(),
                         standIn.isEmpty() ? standingUser(name, device) : user,
-                        standIn.isEmpty() ? "" : core.around.self().region()),
+                        standIn.map(it -> layout.nameOf(it.region())).orElse("")),
                     issued.deposited()
                         ? depositor.settleAfter(StoreCommand.Mint.depositId(serial), kept)
                         : kept);

@@ -2,6 +2,7 @@ package latchkey.server;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Naming {
   /** All that decides where the lines of an address are kept, and how they are named. */
-  private record Owner(Place place, int generation, Layout.Shard home) {}
+  private record Owner(Place place, int generation, Layout.Shard home, List<Layout.Shard> hosts) {}
 
   /** Finds the record that a request is about. */
   interface Finder {
@@ -123,9 +124,15 @@ final class Naming {
       return null;
     }
     Lineage lineage = estate.lineages().of(record.name());
+    Layout layout = core.around.layout();
+    // Any drained region may have stood in for the device.
+    List<Layout.Shard> hosts =
+        layout.drains().all().isEmpty()
+            ? List.of()
+            : layout.drains().all().stream()
+                .map(it -> layout.homeIn(it.region(), record.name()))
+                .toList();
     return new Owner(
-        Place.of(record),
-        lineage == null ? 0 : lineage.generation(),
-        core.around.layout().homeOf(record));
+        Place.of(record), lineage == null ? 0 : lineage.generation(), layout.homeOf(record), hosts);
   }
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import latchkey.model.Device;
 import latchkey.model.Drain;
 import latchkey.model.Layout;
@@ -72,8 +73,7 @@ final class StandIns {
       return completedFuture(Optional.empty());
     }
     Drain drain = mayStandIn ? carrying(device) : null;
-    // What the drained region would keep as a stand-in is in the same step.
-    if (drain == null || drain.region() == region) {
+    if (drain == null) {
       return byItsHome(device, mayStandIn);
     }
     return core.loop
@@ -82,7 +82,25 @@ final class StandIns {
             arrived ->
                 arrived || core.lease.standing() != Standing.CURRENT
                     ? byItsHome(device, true)
-                    : completedFuture(Optional.of(new StandIn(region))));
+                    : completedFuture(Optional.of(besideAStep(drain))));
+  }
+
+  /** What the drained region would keep as a stand-in is in the same step. */
+  private StandIn besideAStep(Drain drain) {
+    return new StandIn(drain.region() == region ? neither(drain.from(), drain.to()) : region);
+  }
+
+  /** A drained region keeps nothing, so it cannot stand in for its own host. */
+  private StandIn inPlaceOf(Layout.Shard home, Device device) {
+    int keeper = core.around.layout().keeperOf(region, device.name());
+    return new StandIn(keeper == home.region() ? neither(region, keeper) : region);
+  }
+
+  private static int neither(int one, int other) {
+    return IntStream.range(0, Layout.REGIONS)
+        .filter(it -> it != one && it != other)
+        .findFirst()
+        .orElseThrow();
   }
 
   /** A device that is on its way to this region needs the one that it comes from. */
@@ -101,7 +119,7 @@ final class StandIns {
   private CompletableFuture<Optional<StandIn>> byItsHome(Device device, boolean mayStandIn) {
     Layout.Shard home = core.around.layout().homeOf(device);
     if (mayStandIn && isAbroad(home)) {
-      return unlessItAnswers(home);
+      return unlessItAnswers(home, device);
     }
     Watch watch = watches.get(home);
     if (watch != null && watch.surelySilent) {
@@ -114,7 +132,7 @@ final class StandIns {
   /**
    * A region with no directory majority stands in for nobody, since it is the one that is cut off.
    */
-  private CompletableFuture<Optional<StandIn>> unlessItAnswers(Layout.Shard home) {
+  private CompletableFuture<Optional<StandIn>> unlessItAnswers(Layout.Shard home, Device device) {
     return watch(home)
         .answersAtFirst
         .thenApply(
@@ -124,7 +142,7 @@ final class StandIns {
                     Refusal.NO_MAJORITY,
                     "This region is cut off, so it cannot stand in for the device's. Use a server of another region.");
               }
-              return answers ? Optional.empty() : Optional.of(new StandIn(region));
+              return answers ? Optional.empty() : Optional.of(inPlaceOf(home, device));
             });
   }
 

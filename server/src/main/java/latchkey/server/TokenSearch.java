@@ -6,11 +6,14 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import latchkey.model.Device;
 import latchkey.model.Drain;
 import latchkey.model.Layout;
+import latchkey.model.Line;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.store.Redemption;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a redemption to the shard that has its token or receipt. That is the one which the token
@@ -19,8 +22,40 @@ import latchkey.store.Redemption;
  */
 record TokenSearch(
     Core core, Layout.Shard named, Function<Layout.Shard, CompletableFuture<Redemption>> ask) {
-  CompletableFuture<Redemption> from(String device, long deadlineMs) {
+  /** A round trip to a far region, after which the token may as well be a stand-in's. */
+  private static final long HOME_FIRST_MS = 400;
+
+  CompletableFuture<Redemption> from(Line line, long deadlineMs) {
     Layout layout = core.around.layout();
+    Layout.Shard home = laterHomeOf(line, layout);
+    if (home == null) {
+      return byItsName(line.device(), layout, deadlineMs);
+    }
+    var result = new CompletableFuture<Redemption>();
+    var atHome = ask.apply(home).thenApply(it -> it.isFound() && result.complete(it));
+    var _ =
+        core.failingAfter(HOME_FIRST_MS, Refusal.NO_STORE, atHome.copy())
+            .exceptionally(_ -> false)
+            .thenCompose(found -> found ? result : byItsName(line.device(), layout, deadlineMs))
+            .thenAccept(result::complete)
+            .exceptionallyCompose(
+                failure ->
+                    atHome.handle((_, _) -> failure).thenAccept(result::completeExceptionally));
+    return until(deadlineMs, result);
+  }
+
+  /** Where a former host would have left the token, if its name does not lead there; or null. */
+  private Layout.@Nullable Shard laterHomeOf(Line line, Layout layout) {
+    Device device =
+        layout.drains().all().isEmpty() ? null : core.view().estate().devices().get(line.device());
+    if (device == null || layout.drains().of(layout.regionOf(device, line)) == null) {
+      return null;
+    }
+    Layout.Shard home = layout.holderOf(device, line);
+    return home.region() == layout.keeperOf(named.region(), line.device()) ? null : home;
+  }
+
+  private CompletableFuture<Redemption> byItsName(String device, Layout layout, long deadlineMs) {
     if (layout.keeperOf(named.region(), device) == named.region()) {
       return askNamed(layout, deadlineMs);
     }

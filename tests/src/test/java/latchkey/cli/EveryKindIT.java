@@ -1,11 +1,9 @@
 package latchkey.cli;
 
-import latchkey.feed.Eras;
-import java.net.URI;
-import java.util.function.LongSupplier;
 import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,11 +12,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import latchkey.cli.KindCase.Desk;
 import latchkey.client.Client;
 import latchkey.client.HttpsTransport;
 import latchkey.config.LabFile;
+import latchkey.feed.Eras;
 import latchkey.lab.Folders;
 import latchkey.lab.Lab;
 import latchkey.lab.LabOptions;
@@ -136,12 +136,12 @@ class EveryKindIT {
     long sentNanos = System.nanoTime();
     Thread.sleep(LATE);
     desk.job("somebody-else", "");
-for (KindCase it : cases.stream().filter(each -> each.kind.undo().isEmpty()).toList()) {
- it.send(it.kind.step(), Client.newRequestId(), sentNanos).saved();
- it.awaitAt(desk);
-}
-for (KindCase it : cases.stream().filter(each -> !each.kind.undo().isEmpty()).toList()) {
-it.save(it.kind.step());
+    for (KindCase it : cases.stream().filter(each -> each.kind.undo().isEmpty()).toList()) {
+      it.send(it.kind.step(), Client.newRequestId(), sentNanos).saved();
+      it.awaitAt(desk);
+    }
+    for (KindCase it : cases.stream().filter(each -> !each.kind.undo().isEmpty()).toList()) {
+      it.save(it.kind.step());
       it.kind.undo().forEach(it::save);
       assertThat(it.send(it.kind.step(), Client.newRequestId(), sentNanos).status())
           .as("a late %s", it)
@@ -206,13 +206,19 @@ it.save(it.kind.step());
 
   /** Two of the directory's three disks are lost. */
   private void override(Lab lab, HttpsTransport transport) throws Exception {
-LongSupplier oldestEra = () -> lab.file().servers().stream().map(it -> new Client(transport, List.of(URI.create(it.api())))).mapToLong(it -> Eras.of(it.status().join().markIndex())).min().orElseThrow();
-long era = oldestEra.getAsLong();
+    LongSupplier oldestEra =
+        () ->
+            lab.file().servers().stream()
+                .map(it -> new Client(transport, List.of(URI.create(it.api()))))
+                .mapToLong(it -> Eras.of(it.status().join().markIndex()))
+                .min()
+                .orElseThrow();
+    long era = oldestEra.getAsLong();
     List<String> ids = lab.file().regions().stream().map(it -> it.directory().id()).toList();
     lab.kill(ids, true);
     ids.subList(1, 3).forEach(id -> Folders.delete(dir.resolve(id).resolve("data")));
     lab.start(ids.subList(1, 3));
     Reinstalled.start(dir, ids.subList(0, 1), "--override-floor", "two disks are lost");
-Patience.await(TestFleet.PATIENCE, () -> oldestEra.getAsLong() > era, () -> "no new era");
+    Patience.await(TestFleet.PATIENCE, () -> oldestEra.getAsLong() > era, () -> "no new era");
   }
 }

@@ -91,10 +91,10 @@ class ConsoleIT {
         yield "";
       }
       case "pause the stores" -> {
- lab.pause(lab.file().region(words[1]).stores().stream().map(it -> it.id()).toList());
- yield "";
-}
-case "await answer" -> {
+        lab.pause(lab.file().region(words[1]).stores().stream().map(it -> it.id()).toList());
+        yield "";
+      }
+      case "await answer" -> {
         LabFile.Device device = fleet.device(words[2]);
         Patience.await(
             TestFleet.PATIENCE,

@@ -1,5 +1,6 @@
 package latchkey.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.ACCEPTED;
 import static latchkey.simulation.world.Outcome.NO_STORE;
@@ -14,6 +15,7 @@ import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import latchkey.model.Device;
 import latchkey.model.Edit;
@@ -22,6 +24,7 @@ import latchkey.model.Platform;
 import latchkey.model.Prefix;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 
@@ -53,6 +56,44 @@ class BesideADrainTest {
 
     assertThat(beside.await()).isEqualTo(REVOKED);
     assertThat(waiting.await()).isEqualTo(NO_STORE);
+  }
+
+  @InWorlds
+  void aStandInsShellsRunThroughoutItsOwnDrain(long seed) {
+    var world = World.threeRegions(seed);
+    var admin = new Maintenance(world);
+    Client east = world.region(EAST);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(10));
+    var signIn = east.signIn(BACKUP);
+    List<Shell> shells =
+        IntStream.range(0, 150)
+            .mapToObj(_ -> east.open(east.connectByStandIn(signIn, ROUTER)))
+            .toList();
+    world.heal();
+    world.runFor(ofSeconds(10));
+
+    admin.desk().order(EAST, CENTRAL, false);
+    for (Shell shell : shells) {
+      Region.ALL.forEach(it -> shell.runAt(world.region(it).server(), COMMAND));
+      world.runFor(ofMillis(15));
+    }
+
+    assertThat(shells).flatMap(it -> it.commands).allMatch(it -> it.await() == PERMITTED);
+  }
+
+  @InWorlds
+  void aDrainedRegionHasTheThirdStandInForItsHost(long seed) {
+    var world = World.threeRegions(seed);
+    Client west = world.region(WEST);
+    new Maintenance(world).move(WEST, EAST);
+    world.cutOff(EAST);
+    world.runFor(ofSeconds(10));
+
+    for (Device device : List.of(ROUTER, Population.device(EAST, Platform.IOS))) {
+      Shell shell = west.open(west.connectByStandIn(west.signIn(BACKUP), device));
+      assertThat(world.region(CENTRAL).run(shell, COMMAND)).isEqualTo(PERMITTED);
+    }
   }
 
   @InWorlds

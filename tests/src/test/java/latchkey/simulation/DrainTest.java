@@ -3,6 +3,7 @@ package latchkey.simulation;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.ALREADY_USED;
 import static latchkey.simulation.world.Outcome.CONFLICT;
+import static latchkey.simulation.world.Outcome.LOCKED;
 import static latchkey.simulation.world.Outcome.NO_LOGIN;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
@@ -24,6 +25,7 @@ import latchkey.model.Device;
 import latchkey.model.Drain;
 import latchkey.model.Edit;
 import latchkey.model.Platform;
+import latchkey.model.Subject;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Drainage;
 import latchkey.simulation.world.Listing;
@@ -301,6 +303,52 @@ class DrainTest {
 
     world.runFor(ofSeconds(1));
     assertThat(west.logIn(BACKUP, ROUTER).run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aTokenThatAnUndrainBroughtHomeNeedsNoFormerHost(long seed) {
+    begin(World.threeRegions(seed));
+    admin.move(WEST, EAST);
+    Shell spent = west.logIn(BACKUP, ROUTER);
+    Shell unspent = west.connect(west.signIn(BACKUP), SWITCH);
+    admin.move(WEST, WEST);
+    world.cutOff(EAST);
+    world.runFor(ofSeconds(10));
+
+    for (Shell shell : List.of(spent, unspent)) {
+      assertThat(west.redeem(shell).isYes()).isTrue();
+      assertThat(west.redeem(west.reuse(shell))).isEqualTo(ALREADY_USED);
+    }
+  }
+
+  @InWorlds
+  void aLocalLockFollowsTheDevicesOfADrainedRegion(long seed) {
+    begin(World.threeRegions(seed));
+    Shell shell = west.logIn(BACKUP, ROUTER);
+    admin.move(WEST, EAST);
+    world.directory().forEach(Node::kill);
+    world.runFor(ofSeconds(10));
+    assertThat(east.run(shell, COMMAND)).isEqualTo(PERMITTED);
+
+    world
+        .history()
+        .lockHere(Subject.principal(BACKUP), Population.adminSignIn(), WEST)
+        .sendTo(west.server())
+        .awaitYes();
+    world.runFor(ofSeconds(5));
+
+    assertThat(Region.ALL).map(it -> world.region(it).run(shell, COMMAND)).containsOnly(LOCKED);
+  }
+
+  @InWorlds
+  void anOrderThatWasHeldUpUndoesNoLaterOne(long seed) {
+    begin(World.threeRegions(seed));
+    var arrival = east.server().broker().arrivals().of(0, () -> true);
+    admin.move(WEST, EAST);
+    admin.move(WEST, WEST);
+
+    assertThat(new Drainage(east.server()).order(WEST, EAST, true, arrival).await())
+        .isEqualTo(CONFLICT);
   }
 
   private void begin(World serving) {

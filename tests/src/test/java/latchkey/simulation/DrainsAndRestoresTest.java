@@ -17,7 +17,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import latchkey.model.Device;
 import latchkey.model.Drain;
 import latchkey.simulation.world.Client;
@@ -143,20 +142,10 @@ class DrainsAndRestoresTest {
   }
 
   private void restore(Region region) {
-    for (Member member : storesOf(region)) {
-      member.cutPower();
-      member.rollBack();
-      member.giveUpLaterEntries();
-    }
-    world.runFor(ofSeconds(2));
-    storesOf(region).forEach(Node::start);
-    world.runFor(ofSeconds(15));
+    admin.restore(storesOf(region));
   }
 
   private List<Member> storesOf(Region region) {
-    return IntStream.range(0, world.layout().shardsIn(region.number()))
-        .mapToObj(number -> world.shard(region, number))
-        .flatMap(List::stream)
-        .toList();
+    return admin.storesOf(region);
   }
 }

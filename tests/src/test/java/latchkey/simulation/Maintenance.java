@@ -14,6 +14,8 @@ import latchkey.model.Edit;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
 import latchkey.simulation.world.Drainage;
+import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.World;
@@ -63,7 +65,25 @@ record Maintenance(World world) {
     world.runFor(ofSeconds(1));
   }
 
-  private boolean isUnderWay(Device device, Region seenFrom) {
+  void restore(List<Member> members) {
+    for (Member member : members) {
+      member.cutPower();
+      member.rollBack();
+      member.giveUpLaterEntries();
+    }
+    world.runFor(ofSeconds(2));
+    members.forEach(Node::start);
+    world.runFor(ofSeconds(15));
+  }
+
+  List<Member> storesOf(Region region) {
+    return IntStream.range(0, world.layout().shardsIn(region.number()))
+        .mapToObj(number -> world.shard(region, number))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  boolean isUnderWay(Device device, Region seenFrom) {
     Drain drain = new Drainage(world.region(seenFrom).server()).moving();
     return drain != null
         && drain.begun() > drain.done()

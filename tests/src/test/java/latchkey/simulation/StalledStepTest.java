@@ -7,6 +7,7 @@ import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Population.BACKUP;
 import static latchkey.simulation.world.Population.DEPLOY;
+import static latchkey.simulation.world.Population.ROUTER;
 import static latchkey.simulation.world.Region.CENTRAL;
 import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
@@ -16,6 +17,7 @@ import java.util.List;
 import latchkey.model.Device;
 import latchkey.model.Platform;
 import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Shell;
@@ -57,6 +59,46 @@ class StalledStepTest {
 
     assertThat(shell.name()).isEqualTo(BACKUP);
     assertThat(shell.execAt(east.server()).await()).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void theSenderServesTheStepsShellsWhileTheReceiverIsCutOff(long seed) {
+    var world = World.threeRegions(seed);
+    Client west = world.region(WEST);
+    Shell good = west.logIn(BACKUP, ROUTER);
+    Shell revoked = west.logIn(DEPLOY, ROUTER);
+
+    new Maintenance(world).stall(ROUTER, EAST, EAST);
+    assertThat(west.revoke(revoked)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    for (Client side : List.of(west, world.region(CENTRAL))) {
+      assertThat(side.run(good, COMMAND)).isEqualTo(PERMITTED);
+      assertThat(side.run(revoked, COMMAND).isYes()).isFalse();
+    }
+  }
+
+  @InWorlds
+  void itsOlderLoginRevivesNoShellThatTheReceiverLetOntoThePort(long seed) {
+    var world = World.threeRegions(seed);
+    var admin = new Maintenance(world);
+    Client west = world.region(WEST);
+    Client east = world.region(EAST);
+    west.open(west.connect(west.signIn(BACKUP), ROUTER, "tty0")).close();
+    var thief = east.signIn(BACKUP);
+    admin.begin(WEST, EAST);
+    world.runUntil(() -> admin.isUnderWay(ROUTER, EAST) && admin.isUnderWay(ROUTER, WEST));
+    world.directory().forEach(Node::kill);
+    world.runFor(ofSeconds(5));
+    Shell stolen = east.open(east.connect(thief, ROUTER, "tty0"));
+    world.cutOff(EAST);
+    world.directory().forEach(Node::start);
+    world.runFor(ofSeconds(15));
+
+    assertThat(west.revoke(thief.signIn().subject())).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    assertThat(west.run(stolen, COMMAND).isYes()).isFalse();
   }
 
   private void logInMeanwhile(long seed, Platform platform, Region to, Region cut, Region through) {

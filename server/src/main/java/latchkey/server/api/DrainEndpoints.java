@@ -9,7 +9,9 @@ import latchkey.api.DrainReply;
 import latchkey.api.DrainRequest;
 import latchkey.model.Drain;
 import latchkey.model.Layout;
+import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.server.Arrival;
 import latchkey.server.Broker;
 import latchkey.server.api.http.Call;
 import latchkey.server.api.http.Endpoint;
@@ -52,14 +54,22 @@ record DrainEndpoints(Broker broker) {
         .thenApplyAsync(
             _ -> {
               List<String> named = call.query().getOrDefault("region", List.of());
-              if (!call.query().keySet().equals(Set.of("region")) || named.size() != 1) {
-                throw Refused.invalid("The only parameter is region, and it is needed once.");
+              List<String> versions = call.query().getOrDefault("version", List.of("0"));
+              if (!Set.of("region", "version").containsAll(call.query().keySet())
+                  || named.size() != 1
+                  || !String.join(",", versions).matches("[0-9]{1,19}")) {
+                throw Refused.invalid("Give region once, and at most a number for version.");
+              }
+              long wanted = Long.parseUnsignedLong(versions.getFirst());
+              if (Long.compareUnsigned(broker.layout().drains().version(), wanted) < 0) {
+                throw new Refused(Refusal.NO_LEASE, "This server has yet to hear of that order.");
               }
               return reply(broker.layout().require(named.getFirst()), List.of());
             });
   }
 
   private CompletableFuture<Reply> order(Call call) {
+    Arrival arrival = Bodies.arrival(call, broker);
     DrainRequest request = Bodies.read(call.body(), DrainRequest.class);
     int region = broker.layout().require(Specs.required(request.region(), "region"));
     int to = broker.layout().require(Specs.required(request.to(), "to"));
@@ -67,7 +77,7 @@ record DrainEndpoints(Broker broker) {
     return broker
         .bearers()
         .judgeAdmin(call.bearer(), "drain", call.source())
-        .thenCompose(by -> broker.draining().order(by, region, to, lost, call.source()))
+        .thenCompose(by -> broker.draining().order(by, region, to, lost, call.source(), arrival))
         .thenApplyAsync(waitingFor -> reply(region, waitingFor));
   }
 

@@ -8,6 +8,7 @@ import static latchkey.simulation.Invariant.P15_ITS_AUTHOR_IS_JUDGED_AGAIN;
 import static latchkey.simulation.Invariant.P15_THE_LOCALLY_LOCKED_ARE_DENIED;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
@@ -25,6 +26,7 @@ import latchkey.simulation.world.History;
 import latchkey.simulation.world.LockHere;
 import latchkey.simulation.world.Login;
 import latchkey.simulation.world.Move;
+import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
@@ -61,7 +63,9 @@ final class LocalLockCheck {
       if (server.holds(lock)) {
         tally.check(
             EVERY_REFUSAL_HAS_A_CAUSE,
-            server.region() == lock.region || hasFollowedItsBox(lock, server),
+            server.region() == lock.region
+                || hasFollowedItsBox(lock, server)
+                || hasFollowedADrain(lock, server),
             evidence);
         owed.add(new Owed(server, server.runs(), lock));
         world
@@ -87,6 +91,21 @@ final class LocalLockCheck {
     return recordsOf(lock)
         .filter(it -> it.region().equals(server.region().label()))
         .anyMatch(record -> movesAfter(lock).anyMatch(move -> takesABoxOf(record, move, lock)));
+  }
+
+  /** Whether drains since the author's sign-in lead from the lock's region to the server's. */
+  private boolean hasFollowedADrain(LockHere lock, Server server) {
+    var since = new Span(lock.author.epoch(), Long.MAX_VALUE);
+    var reached = new HashSet<>(Set.of(lock.region));
+    for (int hop = 1; hop < Region.ALL.size(); hop++) {
+      for (Region region : Region.ALL) {
+        Set<Region> homes = new Homes(world).of(region.label(), since);
+        if (reached.contains(region) || !Collections.disjoint(reached, homes)) {
+          reached.addAll(homes);
+        }
+      }
+    }
+    return reached.contains(server.region());
   }
 
   private boolean takesABoxOf(Device record, Move move, LockHere lock) {
