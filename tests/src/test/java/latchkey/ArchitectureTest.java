@@ -164,6 +164,29 @@ class ArchitectureTest {
   }
 
   /** Otherwise a lab's slow disk would miss it. */
+  /**
+   * A lease may rest on notices and local locks, which a view lacks. Those that are let off plan a
+   * change that the directory judges again, describe one view, or can only add a denial.
+   */
+  @Test
+  void aServerJudgesByAllThatItKnows() {
+    noClasses()
+        .that()
+        .resideInAPackage("latchkey.server..")
+        .and()
+        .haveNameNotMatching(
+            ".*\\.(Changes|ChangeEndpoints|Enrolments|EstateEdits|Marking|Unlocking|Explanation|Rows|DeadLines|Foresight)(\\$.*)?")
+        .should()
+        .accessTargetWhere(
+            describe(
+                "a view's own judgement, in place of Knowledge's",
+                (JavaAccess<?> it) ->
+                    (it.getTargetOwner().getSimpleName() + '.' + it.getName())
+                        .matches(
+                            "Authority.of|Marks.(against|againstUse|lockOn)|View.(against|againstUse|whyDead)")))
+        .check(PRODUCT);
+  }
+
   @Test
   void everySyncGoesThroughOnePlace() {
     noClasses()

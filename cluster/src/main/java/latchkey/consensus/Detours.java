@@ -24,12 +24,19 @@ import org.slf4j.LoggerFactory;
  * <p>A process that has fallen silent is asked to describe itself, directly and by the bypass. That
  * becomes the way to it if its answer comes and the direct one does not follow. Calls that are out
  * on the way which is given up then fail, so their callers ask again at once.
+ *
+ * <p>Between far regions that takes longer than a device waits. So there a read that is overdue on
+ * a silent way is also sent by the bypass, and the first answer counts.
  */
 public final class Detours implements Link {
   /** Longer than the gap between two rounds, or between two replies to a poll. */
   private static final long SILENCE_MS = 300;
 
   private static final long GRACE_MS = 100;
+
+  /** From this round trip on, a probe and then the call take too long by a bypass. */
+  private static final long FAR_MS = 250;
+
   private static final long PROBE_TIMEOUT_MS = 1000;
   private static final long PERIOD_MS = 50;
   private static final long READY_PERIOD_MS = 10_000;
@@ -69,8 +76,15 @@ public final class Detours implements Link {
   public CompletableFuture<byte[]> call(
       String processId, Lane lane, byte[] request, long timeoutMs) {
     return bypass.leadsTo(processId)
-        ? ways.computeIfAbsent(processId, Way::new).call(lane, request, timeoutMs)
+        ? ways.computeIfAbsent(processId, Way::new).call(lane, request, timeoutMs, false)
         : link.call(processId, lane, request, timeoutMs);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> read(String processId, byte[] request, long timeoutMs) {
+    return bypass.leadsTo(processId)
+        ? ways.computeIfAbsent(processId, Way::new).call(Lane.LIVE, request, timeoutMs, true)
+        : link.read(processId, request, timeoutMs);
   }
 
   @Override
@@ -87,7 +101,7 @@ public final class Detours implements Link {
   private void checkDirectWays() {
     for (Way way : ways.values()) {
       if (way.through == null && way.pending.isEmpty()) {
-        var _ = way.call(Lane.LIVE, description(), READY_PERIOD_MS);
+        var _ = way.call(Lane.LIVE, description(), READY_PERIOD_MS, false);
       }
     }
   }
@@ -101,6 +115,14 @@ public final class Detours implements Link {
     final String target;
     final Map<Long, CompletableFuture<byte[]>> pending = new LinkedHashMap<>();
     long calls;
+
+    /** The carriers that have a copy of each pending call. */
+    final Map<Long, List<String>> copies = new HashMap<>();
+
+    /** By the quicker of the last two direct answers. */
+    long roundTripMs = NEVER;
+
+    long lastTookMs = NEVER;
 
     /** Null while the way is direct. */
     @Nullable String through;
@@ -130,18 +152,30 @@ public final class Detours implements Link {
       this.target = target;
     }
 
-    CompletableFuture<byte[]> call(Lane lane, byte[] request, long timeoutMs) {
+    CompletableFuture<byte[]> call(Lane lane, byte[] request, long timeoutMs, boolean reads) {
       var result = new CompletableFuture<byte[]>();
       long number = calls++;
       pending.put(number, result);
       silentSinceMs = Math.min(silentSinceMs, loop.monotonicMs());
       String peer = through;
-      long endMs = loop.monotonicMs() + timeoutMs;
+      long sentAtMs = loop.monotonicMs();
+      long endMs = sentAtMs + timeoutMs;
+      if (peer == null && reads && isFar()) {
+        Loop.Timer overdue =
+            loop.schedule(roundTripMs + GRACE_MS, () -> copyOnceSilent(number, request, endMs));
+        result.whenComplete((_, _) -> overdue.cancel());
+      }
       send(peer, lane, request, timeoutMs)
           .whenComplete(
               (reply, failure) -> {
                 pending.remove(number);
+                copies.remove(number);
                 if (failure == null) {
+                  if (peer == null) {
+                    long tookMs = loop.monotonicMs() - sentAtMs;
+                    roundTripMs = Math.min(tookMs, lastTookMs);
+                    lastTookMs = tookMs;
+                  }
                   heard();
                   keepABypassReady();
                   result.complete(reply);
@@ -154,6 +188,26 @@ public final class Detours implements Link {
               });
       watch();
       return result;
+    }
+
+    boolean isFar() {
+      return bypass.isSlowToOpen() && FAR_MS <= roundTripMs && roundTripMs < PROBE_TIMEOUT_MS;
+    }
+
+    void copyOnceSilent(long number, byte[] request, long endMs) {
+      CompletableFuture<byte[]> result = pending.get(number);
+      if (result == null) {
+        return;
+      }
+      if (!isSilent()) {
+        loop.schedule(PERIOD_MS, () -> copyOnceSilent(number, request, endMs));
+        return;
+      }
+      List<String> carriers = bypass.toTry(target, 0);
+      copies.put(number, carriers);
+      for (String carrier : carriers) {
+        send(carrier, Lane.LIVE, request, endMs - loop.monotonicMs()).thenAccept(result::complete);
+      }
     }
 
     CompletableFuture<byte[]> send(@Nullable String peer, Lane lane, byte[] call, long timeoutMs) {
@@ -258,8 +312,11 @@ public final class Detours implements Link {
           checkDirectWays();
         }
         if (isSilent()) {
-          stranded = List.copyOf(pending.values());
-          pending.clear();
+          stranded =
+              List.copyOf(pending.keySet()).stream()
+                  .filter(it -> peer == null || !copies.getOrDefault(it, List.of()).contains(peer))
+                  .map(pending::remove)
+                  .toList();
         }
         LOG.info(
             "This process now reaches {} {}",

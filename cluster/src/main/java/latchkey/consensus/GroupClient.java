@@ -89,6 +89,13 @@ public final class GroupClient<Q> {
     return call(() -> request, reply, Lane.LIVE, timeoutMs);
   }
 
+  /** For one that only reads, so that even late copies of one attempt do no harm. */
+  public <T> CompletableFuture<T> read(Q request, Class<T> reply, long timeoutMs) {
+    var call = new Pending<>(() -> request, reply, Lane.LIVE, loop.monotonicMs() + timeoutMs);
+    call.reads = true;
+    return start(call);
+  }
+
   /** Asks the leader; {@code request} is called for each attempt. Fails with {@link Refused}. */
   public <T> CompletableFuture<T> call(
       Supplier<Q> request, Class<T> reply, Lane lane, long timeoutMs) {
@@ -171,6 +178,11 @@ public final class GroupClient<Q> {
 
   private <T> CompletableFuture<T> send(
       Route route, Encoded call, Class<T> reply, Lane lane, long timeoutMs) {
+    return send(route, call, reply, lane, timeoutMs, false);
+  }
+
+  private <T> CompletableFuture<T> send(
+      Route route, Encoded call, Class<T> reply, Lane lane, long timeoutMs, boolean reads) {
     byte[] bytes = call.bytes();
     int level = call.level();
     if (bytes == null) {
@@ -183,7 +195,9 @@ public final class GroupClient<Q> {
       bytes =
           Call.CODEC.encode(new Call.Relay(bytes, lane, timeoutMs), Math.max(level, RELAY_LEVEL));
     }
-    return link.call(route.member(), lane, bytes, timeoutMs)
+    return (reads
+            ? link.read(route.member(), bytes, timeoutMs)
+            : link.call(route.member(), lane, bytes, timeoutMs))
         .thenApply(answer -> Reply.open(answer, reply, level));
   }
 
@@ -302,6 +316,7 @@ public final class GroupClient<Q> {
     int rank;
     int attempts;
     boolean wasResent;
+    boolean reads;
 
     Pending(Supplier<Q> request, Class<T> reply, Lane lane, long deadlineMs) {
       this.request = request;
@@ -338,7 +353,7 @@ public final class GroupClient<Q> {
       int attempt = ++attempts;
       Encoded encoded = prepared == null ? encode(request.get()) : prepared;
       prepared = null;
-      send(route, encoded, reply, lane, deadlineMs - sentAtMs)
+      send(route, encoded, reply, lane, deadlineMs - sentAtMs, reads)
           .whenComplete(
               (answer, failure) -> {
                 // Only the last attempt may answer: the caller may have made each one differently.

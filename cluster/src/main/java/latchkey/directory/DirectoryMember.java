@@ -150,9 +150,10 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   public boolean allows(Identity caller, DirectoryRequest request) {
     return switch (request) {
       case DirectoryRequest.AwaitIndex _ -> caller.kind() != Identity.Kind.SERVER || isNear(caller);
-      case DirectoryRequest.Fetch _, DirectoryRequest.AskAPeer _, DirectoryRequest.LookAhead _ ->
+      case DirectoryRequest.AskAPeer _, DirectoryRequest.LookAhead _ ->
           caller.kind() == Identity.Kind.STORE;
-      case DirectoryRequest.PackNotices _ -> caller.kind() != Identity.Kind.DIRECTORY;
+      case DirectoryRequest.Fetch _, DirectoryRequest.PackNotices _ ->
+          caller.kind() != Identity.Kind.DIRECTORY;
       case DirectoryRequest.FindRestore _, DirectoryRequest.Deny _ -> isWitness(caller);
       case DirectoryRequest.CheckMajority _ ->
           caller.kind() == Identity.Kind.SERVER || isWitness(caller);

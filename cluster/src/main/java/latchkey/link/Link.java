@@ -35,4 +35,9 @@ public interface Link {
   default Optional<Upkeep> upkeep() {
     return Optional.empty();
   }
+
+  /** As {@link #call} on the live lane, for a request that may arrive any number of times. */
+  default CompletableFuture<byte[]> read(String processId, byte[] request, long timeoutMs) {
+    return call(processId, Lane.LIVE, request, timeoutMs);
+  }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import latchkey.consensus.Done;
@@ -14,6 +15,8 @@ import latchkey.feed.Page;
 import latchkey.model.LocalLock;
 import latchkey.model.LocalLocks;
 import latchkey.model.Standing;
+import latchkey.runtime.Loop;
+import latchkey.wire.Feature;
 
 /** Keeps a mirror up with its region's witness. Servers do this, and the other shards' leaders. */
 public final class Follower {
@@ -24,6 +27,24 @@ public final class Follower {
 
     /** The mirror has all that the reply to a poll sent at this time named. */
     void renewed(Renewal renewal, long sentAtMs);
+
+    /**
+     * The witness's leader, or a majority of it, has answered a question that was sent at this
+     * time.
+     *
+     * @param catchingUp see {@link Renewal#mayCatchUp}
+     */
+    default void inTouch(long sentAtMs, boolean catchingUp) {}
+
+    /** Whether that is worth asking the members for, while no poll is answered. */
+    default boolean wantsToStayInTouch() {
+      return false;
+    }
+
+    /** Whether to keep a {@link Lookout} meanwhile. */
+    default boolean looksOut() {
+      return false;
+    }
 
     /** These stand in the region. They come before any renewal that rests on them. */
     default void heardOf(List<LocalLock> locks) {}
@@ -52,17 +73,25 @@ public final class Follower {
   private static final long RETRY_MS = 50;
   private static final long RETRY_WHEN_DIVERGED_MS = 1000;
 
+  /** Longer than the witness holds a poll. */
+  private static final long SILENCE_MS = 700;
+
+  private static final long SILENT_PERIOD_MS = 250;
+
   private final Surroundings around;
   private final StoreClient witness;
   private final Mirror mirror;
   private final Owner owner;
   private final Download download;
   private final ImageSource images;
+  private final Lookout lookout;
 
   /** Replies that name more than the mirror has. Under a stream of changes, every reply may. */
   private final Deque<Answered> unmet = new ArrayDeque<>();
 
+  private Loop.Timer silence = () -> {};
   private long sentAtMs;
+  private List<Page> sentPages = List.of();
   private boolean caughtUp;
   private long entryMs;
   private List<LocalLock> locks = List.of();
@@ -75,6 +104,7 @@ public final class Follower {
     this.owner = owner;
     download = new Download(mirror, witness::fetch, this::accept, null);
     images = new ImageSource(around, witness, mirror, download);
+    lookout = new Lookout(around, mirror);
   }
 
   /** Call it once, on the loop. */
@@ -101,14 +131,18 @@ public final class Follower {
               }
               if (mirror.isContradictedBy(renewal.news())) {
                 unmet.clear();
+                silence.cancel();
                 owner.diverged();
                 around.loop().schedule(RETRY_WHEN_DIVERGED_MS, this::poll);
                 return;
               }
-              if (renewal.ahead().filter(it -> it.reach() > mirror.known()).isEmpty()) {
+              if (lookout.passedOn(sentPages)
+                  && renewal.ahead().filter(it -> it.reach() > mirror.known()).isEmpty()) {
                 keep(new Answered(renewal, sentAtMs, locks));
               }
               renewAsFarAsMet();
+              owner.inTouch(sentAtMs, renewal.mayCatchUp());
+              awaitAReply(SILENCE_MS);
               if (mirror.index() < renewal.markIndex() && renewal.news().deltas().isEmpty()) {
                 images.fetchUpTo(renewal.markIndex()).thenRun(this::poll);
               } else {
@@ -122,6 +156,7 @@ public final class Follower {
    */
   private StoreRequest attempt() {
     sentAtMs = around.loop().monotonicMs();
+    sentPages = lookout.found();
     return new StoreRequest.Poll(
         mirror.index(),
         owner.isPatient(),
@@ -130,7 +165,48 @@ public final class Follower {
         caughtUp,
         locksHeard,
         entryMs,
-        mirror.known());
+        mirror.known(),
+        sentPages);
+  }
+
+  private void awaitAReply(long patienceMs) {
+    long dueMs = around.loop().monotonicMs() + patienceMs;
+    silence.cancel();
+    silence =
+        around
+            .loop()
+            .schedule(
+                patienceMs,
+                () -> {
+                  if (owner.wantsToStayInTouch()) {
+                    askTheMembers();
+                  }
+                  // A process that is late itself may only have yet to read the reply.
+                  if (owner.looksOut()
+                      && !download.isRunning()
+                      && around.loop().monotonicMs() - dueMs < SILENT_PERIOD_MS
+                      && Feature.NOTICES_EVERYWHERE.isOnAt(mirror.level())) {
+                    lookout.look();
+                  }
+                  if (owner.wantsToStayInTouch() || owner.looksOut()) {
+                    awaitAReply(SILENT_PERIOD_MS);
+                  }
+                });
+  }
+
+  private void askTheMembers() {
+    long askedAtMs = around.loop().monotonicMs();
+    var answered = new HashSet<String>();
+    for (String member : witness.members()) {
+      witness
+          .describe(member)
+          .thenRun(
+              () -> {
+                if (answered.add(member) && 2 * answered.size() > witness.members().size()) {
+                  owner.inTouch(askedAtMs, false);
+                }
+              });
+    }
   }
 
   private CompletableFuture<?> accept(Page page) {

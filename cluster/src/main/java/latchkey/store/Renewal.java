@@ -23,6 +23,8 @@ import latchkey.wire.Since;
  * @param entryMs the time of the witness's newest committed entry
  * @param ahead the witness's notices that the follower lacks. The lease rests on these too
  * @param closedAtMs changes whenever an admin closes a line of the region
+ * @param mayCatchUp a follower that held a long lease may go on a little beyond its end, since no
+ *     local lock or close has come that it could have missed
  */
 public record Renewal(
     long markIndex,
@@ -38,4 +40,13 @@ public record Renewal(
     @Since(5) boolean hasNote,
     @Since(5) long entryMs,
     @Since(5) Optional<Page.Ahead> ahead,
-    @Since(6) long closedAtMs) {}
+    @Since(6) long closedAtMs,
+    @Since(6) boolean mayCatchUp) {
+  /** From the start of a round. It ends within P6's 2 s. */
+  public static final long LEASE_MS = 1700;
+
+  /** Whether the lease is that of a region which has been cut off for some time. */
+  public boolean isLong() {
+    return leaseMs > 2 * LEASE_MS;
+  }
+}

@@ -94,14 +94,13 @@ final class RestoreWatch {
 
   /** A follower has only what its witness once committed. Call it on the leader. */
   void heard(String follower, StoreRequest.Poll poll) {
+    long known = Math.max(poll.markIndex(), poll.known());
     if (state.outages.around(poll.entryMs()).isPresent()) {
       check(follower, poll.entryMs());
-    } else if (poll.markIndex() > Math.max(state.mirror.index(), state.owedIndex())
-        && state.mayLackMarks()) {
+    } else if (known > Math.max(state.mirror.known(), state.owedIndex()) && state.mayLackMarks()) {
       LOG.warn(
           "This shard may have been restored from backups: {} has marks that it lacks", follower);
-      var _ =
-          replica.submit(new StoreCommand.Overtaken(poll.markIndex())); // Or else at the next poll.
+      var _ = replica.submit(new StoreCommand.Overtaken(known)); // Or else at the next poll.
     }
   }
 

@@ -27,6 +27,7 @@ import latchkey.model.Refused;
 import latchkey.runtime.Gate;
 import latchkey.runtime.HealthLog;
 import latchkey.runtime.Loop;
+import latchkey.runtime.Suspensions;
 import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +59,7 @@ final class Rounds {
 
   private static final long PERIOD_MS = 250;
   private static final long ROUND_TIMEOUT_MS = 500;
-  private static final long LEASE_MS = 1700;
+  private static final long LEASE_MS = Renewal.LEASE_MS;
 
   /** Covers an election or the catch-up after a heal, and still ends within P6's 10 s. */
   private static final long LEASE_IN_A_CUT_MS = 6000;
@@ -107,6 +108,7 @@ final class Rounds {
   private final LookAhead lookAhead;
   private final Divergence divergence;
   private final HealthLog health;
+  private final Suspensions suspensions;
 
   /** Every member that may have marks for this region, and how to fetch from it. */
   private final Map<String, Download.Fetch> sources = new LinkedHashMap<>();
@@ -115,6 +117,10 @@ final class Rounds {
   private long periods;
   private long leaseEndMs = Long.MIN_VALUE / 2;
   private long confirmedEndMs = Long.MIN_VALUE / 2;
+
+  /** When the newest round that renewed the lease was sent. */
+  private long leasedAtMs = Long.MIN_VALUE / 2;
+
   private long finished;
   private int misses;
 
@@ -156,6 +162,7 @@ final class Rounds {
     mirror = state.mirror;
     this.progress = progress;
     agreement = new Gate(loop);
+    suspensions = new Suspensions(loop);
     directory = new DirectoryClient(around);
     localMember = Layout.directoryMember(around.self().region());
     own = new StoreClient(around, around.layout().witnessOf(around.self().region()));
@@ -248,6 +255,10 @@ final class Rounds {
 
   /** On the monotonic clock. It holds for a follower that has all that this member has now. */
   long leaseEndMs() {
+    if (suspensions.anySince(leasedAtMs)) {
+      leaseEndMs = Long.MIN_VALUE / 2;
+      confirmedEndMs = leaseEndMs;
+    }
     return leaseEndMs;
   }
 
@@ -315,8 +326,9 @@ final class Rounds {
     }
   }
 
-  private void renew(long untilMs) {
-    leaseEndMs = Math.max(leaseEndMs, untilMs);
+  private void renew(long sentAtMs, long untilMs) {
+    leaseEndMs = untilMs;
+    leasedAtMs = Math.max(leasedAtMs, sentAtMs);
     finished++;
     onRenewal.run();
   }
@@ -503,8 +515,13 @@ final class Rounds {
     }
 
     void grantLease() {
-      confirmedEndMs = Math.max(confirmedEndMs, sentAtMs + LEASE_MS);
-      renew(confirmedEndMs);
+      long endMs = leaseEndMs();
+      if (!suspensions.anySince(sentAtMs)) {
+        confirmedEndMs = Math.max(confirmedEndMs, sentAtMs + LEASE_MS);
+        // A region that calls itself current again owes each denial within 2 s.
+        boolean healed = misses < MISSES_FOR_A_CUT && loop.monotonicMs() < confirmedEndMs;
+        renew(sentAtMs, healed ? confirmedEndMs : Math.max(endMs, confirmedEndMs));
+      }
     }
 
     void timeUp() {
@@ -520,7 +537,7 @@ final class Rounds {
       } else if (hasMajority()) {
         divergence.ruledOut();
       }
-      if (hasMajority() || !listened) {
+      if (hasMajority() || !listened || suspensions.anySince(sentAtMs)) {
         return;
       }
       misses++;
@@ -530,7 +547,7 @@ final class Rounds {
       } else if (misses >= MISSES_FOR_A_CUT) {
         health.unwell(CUT);
         long leaseMs = misses >= MISSES_FOR_A_LONG_LEASE ? LEASE_IN_A_CUT_MS : LEASE_MS;
-        renew(Math.min(sentAtMs + leaseMs, leaseLimitMs()));
+        renew(sentAtMs, Math.max(leaseEndMs(), Math.min(sentAtMs + leaseMs, leaseLimitMs())));
       }
     }
   }

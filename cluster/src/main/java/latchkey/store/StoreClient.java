@@ -102,7 +102,7 @@ public final class StoreClient {
   }
 
   public CompletableFuture<LiveLines> liveLines(long markIndex, List<Line> lines, long timeoutMs) {
-    return group.call(new StoreRequest.ReadLines(markIndex, lines), LiveLines.class, timeoutMs);
+    return group.read(new StoreRequest.ReadLines(markIndex, lines), LiveLines.class, timeoutMs);
   }
 
   /** Succeeds if the shard has reached this index, or soon does. */
@@ -114,7 +114,7 @@ public final class StoreClient {
   public CompletableFuture<LiveLines> confirmLines(
       long markIndex, List<Line> lines, List<Notice> ahead, long timeoutMs) {
     var read = new StoreRequest.ReadLines(markIndex, lines);
-    return group.call(new StoreRequest.ConfirmLines(read, ahead, 0), LiveLines.class, timeoutMs);
+    return group.read(new StoreRequest.ConfirmLines(read, ahead, 0), LiveLines.class, timeoutMs);
   }
 
   /** The same, by every mark that the caller knows of. */
@@ -124,7 +124,7 @@ public final class StoreClient {
       return confirmLines(view.index(), lines, by.outlook().marksAbout(lines, view), timeoutMs);
     }
     var read = new StoreRequest.ReadLines(view.index(), lines);
-    return group.call(
+    return group.read(
         new StoreRequest.ConfirmLines(read, List.of(), by.index()), LiveLines.class, timeoutMs);
   }
 

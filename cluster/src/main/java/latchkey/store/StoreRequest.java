@@ -3,6 +3,7 @@ package latchkey.store;
 import java.util.List;
 import java.util.Optional;
 import latchkey.feed.Notice;
+import latchkey.feed.Page;
 import latchkey.feed.Want;
 import latchkey.model.Digest;
 import latchkey.model.Growth;
@@ -34,6 +35,7 @@ sealed interface StoreRequest {
    * @param entryMs the {@link Renewal#entryMs} that came with its newest local locks, which move no
    *     index
    * @param known the follower's {@link latchkey.feed.Mirror#known}
+   * @param found what a server has fetched while the witness was silent. See {@link Lookout}
    */
   record Poll(
       long markIndex,
@@ -43,7 +45,8 @@ sealed interface StoreRequest {
       @Since(3) boolean caughtUp,
       @Since(3) long locksHeard,
       @Since(5) long entryMs,
-      @Since(5) long known)
+      @Since(5) long known,
+      @Since(6) List<Page> found)
       implements StoreRequest {}
 
   /** Gives {@link Fetched}. Any member answers: what it has applied is committed. */

@@ -3,6 +3,7 @@ package latchkey.store;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -12,6 +13,7 @@ import latchkey.consensus.Done;
 import latchkey.consensus.Replica;
 import latchkey.consensus.Surroundings;
 import latchkey.feed.Fetched;
+import latchkey.feed.Page;
 import latchkey.feed.Publisher;
 import latchkey.feed.Want;
 import latchkey.link.Identity;
@@ -52,6 +54,7 @@ final class Witness {
 
   private long newsSeen;
   private LocalLocks locksSeen = LocalLocks.NONE;
+  private long locksChangedAtMs;
   private long ledReign = -1;
   private long ledSinceMs;
 
@@ -69,6 +72,7 @@ final class Witness {
     this.state = state;
     publisher = Publisher.of(state.mirror, loop);
     news = new Gate(loop);
+    locksChangedAtMs = loop.monotonicMs();
     rounds =
         new Rounds(
             around,
@@ -92,6 +96,9 @@ final class Witness {
     }
     if (newsSeen != newsCount() || locksSeen != state.localLocks()) {
       newsSeen = newsCount();
+      if (locksSeen.fingerprint() != state.localLocks().fingerprint()) {
+        locksChangedAtMs = loop.monotonicMs();
+      }
       locksSeen = state.localLocks();
       news.recheck();
     }
@@ -118,6 +125,7 @@ final class Witness {
         poll.caughtUp() || poll.standing().serves()
             ? completedFuture(Done.DONE)
             : replica.barrier();
+    CompletableFuture<?> found = commit(poll.found());
     return news.await(
             () ->
                 !replica.isLeader()
@@ -127,6 +135,7 @@ final class Witness {
                     || lacksLocks(caller, poll),
             MAX_HOLD_MS)
         .thenCompose(_ -> complete)
+        .thenCompose(_ -> found)
         .thenCompose(_ -> backLease())
         .thenApply(
             _ ->
@@ -148,7 +157,23 @@ final class Witness {
                     lacksNotices(caller, poll)
                         ? Optional.of(state.mirror.outlook().after(poll.known()))
                         : Optional.empty(),
-                    state.closedAtMs()));
+                    state.closedAtMs(),
+                    mayCatchUp()));
+  }
+
+  private boolean mayCatchUp() {
+    long quietMs =
+        Math.min(loop.monotonicMs() - locksChangedAtMs, replica.nowMs() - state.closedAtMs());
+    return quietMs > 2 * LocalLock.LIST_HOLDS_MS && !awaitsItsFollowers();
+  }
+
+  /** The mirror takes only what goes on from its own history. */
+  private CompletableFuture<?> commit(List<Page> found) {
+    return CompletableFuture.allOf(
+        found.stream()
+            .filter(page -> Lookout.isNewTo(state.mirror, page))
+            .map(page -> replica.submit(new StoreCommand.Accept(page)))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   /**
@@ -179,7 +204,7 @@ final class Witness {
   private boolean awaitsItsFollowers() {
     return state.mayLackMarks()
         && !rounds.isLeaseConfirmed()
-        && (state.mirror.index() < state.owedIndex()
+        && (state.mirror.known() < state.owedIndex()
             || Math.max(
                     loop.monotonicMs() - ledSinceMs,
                     replica.nowMs() - state.outages.restartedAtMs())

@@ -116,7 +116,10 @@ public final class Notices {
       case Delta.SwitchedOn(long bulk) -> finish(draftOf(bulk, before), index, marks);
       case Delta.Marked _, Delta.Discarded _, Delta.HorizonMoved _, Delta.Grown _, Delta.Closed _ ->
           Notice.of(index, marks);
-      case Delta.Raised _, Delta.Upgraded _, Delta.Lost _, Delta.Salted _, Delta.Drained _ -> null;
+      case Delta.Raised _, Delta.Upgraded _, Delta.Lost _, Delta.Salted _ -> null;
+      // It takes nothing away, and a shard hands nothing over before it has the delta.
+      case Delta.Drained _ ->
+          Feature.NOTICES_EVERYWHERE.isOnAt(before.level()) ? Notice.of(index, marks) : null;
     };
   }
 

@@ -366,11 +366,29 @@ public final class Broker {
   }
 
   private final class Leaseholder implements Follower.Owner {
+    /** In a crowd. Hundreds of handshakes would add to the stall that has silenced the witness. */
+    private static final int LOOKOUTS_ONE_IN = 8;
+
     private final Wellness wellness;
     private final LocalLockSaver saver = new LocalLockSaver(core);
 
     Leaseholder(Wellness wellness) {
       this.wellness = wellness;
+    }
+
+    @Override
+    public void inTouch(long sentAtMs, boolean catchingUp) {
+      core.lease.inTouch(sentAtMs, catchingUp);
+    }
+
+    @Override
+    public boolean wantsToStayInTouch() {
+      return core.lease.hasAReserve();
+    }
+
+    @Override
+    public boolean looksOut() {
+      return !core.oneOfACrowd || core.around.self().id().hashCode() % LOOKOUTS_ONE_IN == 0;
     }
 
     @Override
@@ -407,7 +425,7 @@ public final class Broker {
     public void renewed(Renewal renewal, long sentAtMs) {
       arrivals.reached(core.mirror.index());
       core.lease.renew(renewal, sentAtMs);
-      core.foresight.renewed(sentAtMs + renewal.leaseMs());
+      core.foresight.renewed(renewal, sentAtMs);
       core.pressure.heard(renewal.backlogMs());
       spreading.heard(renewal.overShare());
       wellness.renewed();

@@ -16,6 +16,7 @@ import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.runtime.Loop;
 import latchkey.store.LiveLines;
+import latchkey.store.Renewal;
 import latchkey.store.StoreClient;
 import latchkey.store.StoreCommand;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ final class Foresight {
   /** The end of the last lease that rested on the view alone. */
   private volatile long wholeLeaseEndMs = Long.MIN_VALUE;
 
+  /** That lease may be a cut's, and covers no move that came after the heal, at this index. */
+  private volatile long healedAt = Long.MAX_VALUE;
+
   private volatile long wholeAtMs;
 
   Foresight(Loop loop, Supplier<Knowledge> knowledge, Lease lease) {
@@ -41,10 +45,20 @@ final class Foresight {
   }
 
   /** Call it on the loop, once the lease has been renewed. */
-  void renewed(long leaseEndMs) {
-    if (knowledge.get().isWhole()) {
-      wholeLeaseEndMs = Math.max(wholeLeaseEndMs, leaseEndMs);
+  void renewed(Renewal renewal, long sentAtMs) {
+    Knowledge known = knowledge.get();
+    if (known.isWhole()) {
+      long endMs = sentAtMs + renewal.leaseMs();
+      wholeLeaseEndMs =
+          Math.max(
+              endMs,
+              renewal.cut()
+                  ? wholeLeaseEndMs
+                  : Math.min(wholeLeaseEndMs, sentAtMs + Renewal.LEASE_MS));
       wholeAtMs = lease.timeMs() - lease.confirmationAgeMs();
+      healedAt = Long.MAX_VALUE;
+    } else if (!renewal.cut() && wholeLeaseEndMs > loop.monotonicMs() + Renewal.LEASE_MS) {
+      healedAt = Math.min(healedAt, known.index());
     }
   }
 
@@ -64,13 +78,13 @@ final class Foresight {
   /** Whether nothing may be decided for the line until the edit that moves its box has come. */
   boolean awaits(Line line) {
     Knowledge known = knowledge.get();
-    return known.outlook().moves(line, known.view().index()) && restsOnNotices();
+    return known.outlook().moves(line, coveredIndex(known));
   }
 
   /** The same for a whole device. */
   boolean awaits(String device) {
     Knowledge known = knowledge.get();
-    return known.outlook().moves(device, known.view().index()) && restsOnNotices();
+    return known.outlook().moves(device, coveredIndex(known));
   }
 
   /** The lock against a line whose user has a role there, or null. */
@@ -146,8 +160,9 @@ final class Foresight {
                         .toList()));
   }
 
-  private boolean restsOnNotices() {
-    return loop.monotonicMs() >= wholeLeaseEndMs;
+  /** The moves up to this index have come, or are not yet due. */
+  private long coveredIndex(Knowledge known) {
+    return Math.max(known.view().index(), loop.monotonicMs() < wholeLeaseEndMs ? healedAt : 0);
   }
 
   private boolean lacksARole(String principal, String device) {

@@ -11,20 +11,35 @@ import latchkey.model.Settings;
 import latchkey.model.Standing;
 import latchkey.runtime.Gate;
 import latchkey.runtime.Loop;
+import latchkey.runtime.Suspensions;
 import latchkey.store.Renewal;
 import org.jspecify.annotations.Nullable;
 
-/** Whether this server may serve (P6, P7), and its region's time. Any thread may read it. */
+/**
+ * Whether this server may serve (P6, P7), and its region's time. Any thread may read it.
+ *
+ * <p>A cut region's long lease is a reserve. It is drawn on only while the server is in touch with
+ * its witness, since the region may otherwise have healed, and saved a mark, without it.
+ */
 final class Lease {
   /** Times are on this process's monotonic clock. */
-  private record Terms(long endMs, long confirmedAtMs, boolean cut, long timeOffsetMs) {}
+  private record Terms(
+      long sentAtMs, long endMs, long confirmedAtMs, boolean cut, long timeOffsetMs) {}
+
+  /** With the reserve, this leaves 2 s of P6's 10 for a witness to notice the heal. */
+  private static final long CATCH_UP_MS = 2000;
 
   private static final long ASK_AGAIN_MS = 200;
 
   private final Loop loop;
   private final long ceilingMs;
   private final Gate renewals;
+  private final Suspensions suspensions;
   private volatile @Nullable Terms terms;
+
+  /** Only the loop uses it. */
+  private long reserveEndMs = Long.MIN_VALUE;
+
   private long closedAtMs;
   private volatile long closeHeardAtMs = Long.MIN_VALUE;
 
@@ -32,6 +47,7 @@ final class Lease {
     this.loop = loop;
     this.ceilingMs = settings.stalenessCeiling().toMillis();
     this.renewals = new Gate(loop);
+    this.suspensions = new Suspensions(loop);
   }
 
   /** Only once the mirror holds all that the renewal names. Counts from the poll's send. */
@@ -41,14 +57,42 @@ final class Lease {
       closeHeardAtMs = loop.monotonicMs();
     }
     Terms old = terms;
+    boolean goesOn = old != null && !suspensions.anySince(old.sentAtMs());
     long endMs = sentAtMs + renewal.leaseMs();
+    reserveEndMs = goesOn && renewal.cut() ? reserveEndMs : Long.MIN_VALUE;
+    if (renewal.isLong()) {
+      reserveEndMs = Math.max(reserveEndMs, endMs);
+      endMs = sentAtMs + Renewal.LEASE_MS;
+    }
     terms =
         new Terms(
-            old == null ? endMs : Math.max(old.endMs(), endMs),
+            sentAtMs,
+            old != null && goesOn ? Math.max(old.endMs(), endMs) : endMs,
             confirmedAtMs(renewal.confirmationAgeMs(), sentAtMs, old),
             renewal.cut(),
             renewal.timeMs() - loop.monotonicMs());
     renewals.recheck();
+  }
+
+  /** Whether being in touch with the witness would lengthen the lease. Call it on the loop. */
+  boolean hasAReserve() {
+    return loop.monotonicMs() < reserveEndMs;
+  }
+
+  /**
+   * The witness has answered a question that was sent at this time. Call it on the loop.
+   *
+   * @param catchingUp see {@link Renewal#mayCatchUp}
+   */
+  void inTouch(long sentAtMs, boolean catchingUp) {
+    Terms held = terms;
+    long endMs =
+        Math.min(sentAtMs + Renewal.LEASE_MS, reserveEndMs + (catchingUp ? CATCH_UP_MS : 0));
+    if (held != null && endMs > held.endMs()) {
+      terms =
+          new Terms(held.sentAtMs(), endMs, held.confirmedAtMs(), held.cut(), held.timeOffsetMs());
+      renewals.recheck();
+    }
   }
 
   /** A slow poll makes the same confirmation seem older, by up to as long as the poll took. */
@@ -62,7 +106,7 @@ final class Lease {
   Standing standing() {
     Terms held = terms;
     long now = loop.monotonicMs();
-    return held == null
+    return held == null || suspensions.anySince(held.sentAtMs())
         ? Standing.UNSURE
         : Standing.of(now < held.endMs(), now - held.confirmedAtMs() >= ceilingMs, held.cut());
   }
@@ -118,7 +162,9 @@ final class Lease {
 
   long leftMs() {
     Terms held = terms;
-    return held == null ? 0 : held.endMs() - loop.monotonicMs();
+    return held == null || suspensions.anySince(held.sentAtMs())
+        ? 0
+        : held.endMs() - loop.monotonicMs();
   }
 
   /** Until the witness has answered, as old as the ceiling allows. */

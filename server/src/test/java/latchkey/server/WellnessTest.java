@@ -75,7 +75,8 @@ class WellnessTest {
             true,
             0,
             Optional.empty(),
-            0),
+            0,
+            false),
         loop.monotonicMs());
     wellness.renewed();
   }

@@ -13,9 +13,12 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
@@ -188,6 +191,39 @@ class OneLinkDownTest {
     world.network().cut(EAST.number(), WEST.number());
 
     assertEastServes(world, shell);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {300, 350, 390})
+  void noCommandIsDeniedAsTheLinkBetweenTheFarthestRegionsGoesDown(long roundTripMs) {
+    var world = apart(1, roundTripMs);
+    Client east = world.region(EAST);
+    var signedIn = east.signIn(MONITOR);
+    List<Shell> shells = Stream.generate(() -> east.logIn(signedIn, ROUTER)).limit(8).toList();
+    world.runFor(ofSeconds(6));
+
+    world.network().cut(WEST.number(), EAST.number());
+    var attempts = new ArrayList<Attempt<?>>();
+    for (Shell shell : shells) {
+      attempts.add(shell.runAt(east.server(), "show version"));
+      world.scheduler().runFor(100);
+    }
+
+    assertThat(attempts).filteredOn(it -> !it.await().isYes()).isEmpty();
+  }
+
+  @KnownIssue
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aRevocationWaitsOutAnElectionBetweenFarRegions(long seed) {
+    var world = apart(seed, 390);
+    var leader = world.leaderOf(world.directory());
+    Client other = world.region(leader.region().others().getFirst());
+    assertThat(other.revoke(MONITOR)).isEqualTo(Outcome.SAVED);
+
+    leader.process().pause();
+
+    assertThat(other.revoke(MONITOR)).isEqualTo(Outcome.SAVED);
   }
 
   @KnownIssue

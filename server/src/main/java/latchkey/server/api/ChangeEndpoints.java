@@ -276,7 +276,7 @@ final class ChangeEndpoints implements AutoCloseable {
   }
 
   private CompletableFuture<Reply> locks(SignIn by, Subject subject) {
-    boolean seesAll = Authority.of(broker.view().estate(), by.principal()).seesCodeLocks();
+    boolean seesAll = broker.knowledge().authorityOf(by).seesCodeLocks();
     return broker
         .changes()
         .locksOn(subject)

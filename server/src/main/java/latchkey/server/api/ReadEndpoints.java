@@ -21,13 +21,12 @@ import latchkey.api.RecordKind;
 import latchkey.api.Slugs;
 import latchkey.api.WhoamiReply;
 import latchkey.directory.CodeLocks;
+import latchkey.feed.Knowledge;
 import latchkey.feed.View;
 import latchkey.linux.Priority;
 import latchkey.model.Abbreviations;
 import latchkey.model.AdminRight;
-import latchkey.model.Authority;
 import latchkey.model.Estate;
-import latchkey.model.LocalLocks;
 import latchkey.model.Names;
 import latchkey.model.Need;
 import latchkey.model.Principal;
@@ -35,6 +34,7 @@ import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Requests;
 import latchkey.model.SignIn;
+import latchkey.model.Standing;
 import latchkey.model.Subject;
 import latchkey.runtime.Throttle;
 import latchkey.server.Broker;
@@ -185,7 +185,7 @@ final class ReadEndpoints implements AutoCloseable {
   }
 
   private CompletableFuture<CodeLocks> codeLocksFor(Reader reader, String after, int most) {
-    return Authority.of(reader.view().estate(), reader.by().principal()).seesCodeLocks()
+    return broker.knowledge().authorityOf(reader.by()).seesCodeLocks()
         ? broker.changes().codeLocksAfter(after, most)
         : CompletableFuture.completedFuture(new CodeLocks(List.of()));
   }
@@ -281,14 +281,14 @@ final class ReadEndpoints implements AutoCloseable {
   }
 
   private Reader reader(SignIn by) {
-    // A local lock leaves only once the marks have settled it, so it is read before them.
-    LocalLocks local = broker.localLocking().here();
-    View view = broker.view();
+    Standing standing = broker.status().standing();
+    Knowledge known = broker.knowledge();
+    View view = known.view();
     return new Reader(
         by,
         view,
-        new Rows.Enforced(view.marks(), local, broker.timeMs()),
-        broker.status().standing().label());
+        new Rows.Enforced(view.marks(), known.localLocks(), broker.timeMs()),
+        standing == Standing.CURRENT && !known.isWhole() ? "behind" : standing.label());
   }
 
   private CompletableFuture<Reply> audited(Reader reader, Call call, Supplier<Reply> page) {

@@ -1,0 +1,135 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.NO_LEASE;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.REVOKED;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.MONITOR;
+import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import latchkey.model.Standing;
+import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Node;
+import latchkey.simulation.world.Server;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+
+/** P6 where a lease is about to end, or has been outlived unnoticed. */
+class LeaseEndsTest {
+  private static final String COMMAND = "show version";
+
+  private World world;
+  private Server server;
+  private Shell shell;
+
+  @InWorlds
+  void marksThatWereSavedWhileAllMembersStoodStillHoldInTheCutThatFollows(long seed) {
+    logIn(seed);
+    Shell good = world.region(WEST).logIn(MONITOR, ROUTER);
+    List<Node> members = world.nodes(WEST).stream().filter(Member.class::isInstance).toList();
+    members.forEach(it -> it.process().pause());
+    world.runFor(ofSeconds(6));
+    assertThat(world.region(EAST).revoke(shell)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    world.cutOff(WEST);
+    members.forEach(it -> it.process().resume());
+
+    for (int tries = 0; tries < 60; tries++) {
+      assertThat(shell.run(COMMAND)).isNotEqualTo(PERMITTED);
+      world.runFor(ofMillis(100));
+    }
+    assertThat(shell.run(COMMAND)).isEqualTo(REVOKED);
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aServerThatIsIsolatedAsItsRegionHealsStopsWithinTwoSeconds(long seed) {
+    logIn(seed);
+    cutOff();
+
+    server.machine().isolate(_ -> true, true, true);
+    WEST.others()
+        .forEach(
+            far -> {
+              world.network().mend(far.number(), WEST.number());
+              world.network().mend(WEST.number(), far.number());
+            });
+    assertThat(world.region(EAST).revoke(shell)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    assertThat(shell.run(COMMAND)).isEqualTo(NO_LEASE);
+  }
+
+  @InWorlds
+  void anElectionInACutEndsNoLease(long seed) {
+    logIn(seed);
+    cutOff();
+
+    world.leaderOf(world.witness(WEST)).process().pause();
+
+    for (int tries = 0; tries < 160; tries++) {
+      assertThat(server.status().standing()).isEqualTo(Standing.CUT);
+      world.runFor(ofMillis(50));
+    }
+  }
+
+  @InWorlds
+  void aCatchUpHasSevenSecondsAndNeverTen(long seed) {
+    logIn(seed);
+    world.directory().get(WEST.number()).kill();
+    cutOff();
+    assertThat(world.region(EAST).revoke(MONITOR)).isEqualTo(SAVED);
+    world.witness(WEST).forEach(it -> it.machine().setLosesBulk(_ -> true));
+
+    world.heal();
+
+    world.runFor(ofSeconds(7));
+    assertThat(server.status().standing()).isEqualTo(Standing.CUT);
+    world.runFor(ofMillis(1100));
+    assertThat(server.status().standing()).isEqualTo(Standing.UNSURE);
+  }
+
+  @InWorlds
+  void aServerWhoseMachineSleptTrustsNoLeaseFromBefore(long seed) {
+    logIn(seed);
+    server.machine().isolate(_ -> true, true, true);
+
+    server.machine().setClockError(60_000);
+
+    assertThat(shell.run(COMMAND)).isEqualTo(NO_LEASE);
+    server.machine().rejoin();
+    world.runFor(ofSeconds(2));
+    assertThat(shell.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aClockThatIsSetForwardDeniesNothing(long seed) {
+    logIn(seed);
+
+    server.machine().setClockError(60_000);
+    world.leaderOf(world.witness(WEST)).machine().setClockError(60_000);
+
+    assertThat(shell.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  private void logIn(long seed) {
+    world = World.threeRegions(seed);
+    server = world.region(WEST).server();
+    shell = world.region(WEST).logIn(BACKUP, ROUTER);
+    assertThat(shell.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  private void cutOff() {
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(15));
+    assertThat(shell.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+}
