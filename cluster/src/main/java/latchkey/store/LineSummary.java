@@ -2,6 +2,7 @@ package latchkey.store;
 
 import java.util.Optional;
 import latchkey.model.Decision;
+import latchkey.model.Minted;
 import latchkey.model.Refusal;
 import latchkey.wire.Since;
 
@@ -13,23 +14,21 @@ import latchkey.wire.Since;
  * @param liveForMs until its last login expires
  * @param offered it has no login, but a stand-in has lately offered its name
  * @param known the marks up to this index were too, by their notices; or 0
+ * @param login the token of a live login, whose revocation would end the line
  */
 public record LineSummary(
     Optional<Refusal> refusal,
     long markIndex,
     long liveForMs,
     @Since(5) boolean offered,
-    @Since(6) long known)
+    @Since(6) long known,
+    @Since(6) Optional<Minted> login)
     implements Decision {
   public LineSummary(Optional<Refusal> refusal, long markIndex, long liveForMs) {
-    this(refusal, markIndex, liveForMs, false);
-  }
-
-  public LineSummary(Optional<Refusal> refusal, long markIndex, long liveForMs, boolean offered) {
-    this(refusal, markIndex, liveForMs, offered, 0);
+    this(refusal, markIndex, liveForMs, false, 0, Optional.empty());
   }
 
   LineSummary knowing(long index) {
-    return new LineSummary(refusal, markIndex, liveForMs, offered, index);
+    return new LineSummary(refusal, markIndex, liveForMs, offered, index, login);
   }
 }

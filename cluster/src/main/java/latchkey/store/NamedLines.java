@@ -83,7 +83,9 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
         Math.max(0, verdict.untilMs() - nowMs),
         verdict.refusal() == Refusal.NO_LOGIN
             && line.standIn() >= 0
-            && new StandInOffers(book, nowMs).has(line));
+            && new StandInOffers(book, nowMs).has(line),
+        0,
+        verdict.login());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package latchkey.store.logins;
 
 import java.util.ArrayList;
+import java.util.Optional;
 import latchkey.feed.View;
 import latchkey.model.Fate;
 import latchkey.model.Line;
@@ -19,15 +20,20 @@ import org.jspecify.annotations.Nullable;
  * @param lostTheUpgrade its state is from before the upgrade, which judged a later one
  */
 public record Judge(View view, long nowMs, Doubts doubts, boolean lostTheUpgrade) {
-  /** Whether commands may run on a line: if there is no refusal, until that time. */
-  public record Verdict(@Nullable Refusal refusal, long untilMs) {
+  /** Whether commands may run on a line: if there is no refusal, until then, under that login. */
+  public record Verdict(@Nullable Refusal refusal, long untilMs, Optional<Minted> login) {
     static final Verdict NO_LOGIN = new Verdict(Refusal.NO_LOGIN, 0);
+
+    public Verdict(Refusal refusal, long untilMs) {
+      this(refusal, untilMs, Optional.empty());
+    }
   }
 
   /** Any live login lets a line run, but a dead one denies all that share its own port. */
   public Verdict verdict(LineLog log) {
     long untilMs = 0;
     Refusal refusal = null;
+    Row newest = null;
     for (Row row : log.rows().reversed()) {
       if (log.line().kind() != LineKind.OWN_PORT && untilMs > nowMs) {
         break;
@@ -35,6 +41,7 @@ public record Judge(View view, long nowMs, Doubts doubts, boolean lostTheUpgrade
       Fate fate = fate(log, row);
       if (fate == Fate.LIVE) {
         untilMs = Math.max(untilMs, row.terms().untilMs());
+        newest = newest == null ? row : newest;
       } else if (fate.isDead()) {
         Refusal own = whyDead(log, row);
         refusal = refusal == null || refusal == own ? own : Refusal.BARRED;
@@ -48,7 +55,7 @@ public record Judge(View view, long nowMs, Doubts doubts, boolean lostTheUpgrade
     }
     return refusal != null && log.line().kind() == LineKind.OWN_PORT
         ? new Verdict(Refusal.BARRED, 0)
-        : new Verdict(null, untilMs);
+        : new Verdict(null, untilMs, Optional.ofNullable(newest).map(it -> it.tokenOn(log.line())));
   }
 
   /**
