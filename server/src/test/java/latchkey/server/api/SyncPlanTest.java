@@ -37,6 +37,7 @@ import latchkey.model.Role;
 import latchkey.model.SsoIdentity;
 import latchkey.model.Synced;
 import latchkey.server.api.http.Rejection;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Bytes;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
@@ -402,6 +403,20 @@ class SyncPlanTest {
     var many = IntStream.range(0, 300).mapToObj(n -> known("p" + n, "s" + n)).toList();
     assertThat(planOf(ISSUER, many).footprint().records())
         .contains(new Footprint.Named(Footprint.Kind.PRINCIPAL, JOB));
+  }
+
+  @KnownIssue
+  @Test
+  void aLockHoldsThroughARemovalFromBeforeLevelSix() {
+    level = 5;
+    sync(known("ann", "a"));
+    locked.add("ann");
+    edit(new Edit.RemovePrincipal("ann"));
+    level = 6;
+
+    sync(person("ann", "ann2", "noc"));
+
+    assertThat(names()).doesNotContain("ann2");
   }
 
   private void promote(String name) {
