@@ -50,9 +50,8 @@ public final class Pauses {
       return nextStopMs > 0 && hasJustWoken();
     }
 
-    /** Whether it runs for under a fifth of the time. */
-    public boolean isStarved() {
-      return isInBursts() && 4 * Math.max(burstMs, lastBurstMs) < nextStopMs;
+    public boolean hasJustPaused() {
+      return hasJustWoken() && lastStopMs >= PAUSE_MS;
     }
 
     /** For bytes that came before others which have waited so long. They may have met a stop. */

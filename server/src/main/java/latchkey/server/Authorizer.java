@@ -142,13 +142,17 @@ public final class Authorizer {
   /** A denial that needs no shard, or null. A server may have no time to ask one. */
   private @Nullable Refusal knownAgainst(Asker asker, @Nullable String command) {
     Line line = asker.line();
-    Refusal last = cache.dead.lastReason(line);
-    if (last != null && DeadLines.isFinal(line, last, core.view())) {
-      return last;
+    DeadLines.Ended last = cache.lastMarkOn(line);
+    if (last != null && last.isFinal(line, core.view())) {
+      return last.reason();
     }
-    if (last != null && pauses.read().isStarved()) {
-      readsOf(asker).refresh(line); // A new login may have taken the line.
-      return last;
+    if (last != null
+        && last.isFresh(core.loop.monotonicMs())
+        && !cache.mayKeep(line)
+        && pauses.read().hasJustPaused()) {
+      // Another stop may come before another region can answer.
+      readsOf(asker).refresh(line);
+      return last.reason();
     }
     Rights rights = command != null && core.lease.standing().serves() ? rightsOn(asker) : null;
     return rights != null && byRules(rights, command) instanceof Authorization.Deny(Refusal rule)
@@ -285,7 +289,7 @@ public final class Authorizer {
   private CompletableFuture<LineSummary> read(Asker asker) {
     Line line = asker.line();
     boolean doubted =
-        cache.dead.lastReason(line) != null || (pauses.read().hasJustWoken() && !isUnmarked(line));
+        cache.lastMarkOn(line) != null || (pauses.read().hasJustWoken() && !isUnmarked(line));
     var atHome =
         readsOf(asker).read(line, doubted && Feature.LOGIN_NAMES.isOnAt(core.mirror.level()));
     return LoginSearch.orAtTheSender(core, asker, atHome, this::readsOf);

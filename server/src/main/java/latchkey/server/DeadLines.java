@@ -9,45 +9,56 @@ import latchkey.model.Line;
 import latchkey.model.LoginName;
 import latchkey.model.Refusal;
 import latchkey.model.Subject;
-import latchkey.store.LineSummary;
 import org.jspecify.annotations.Nullable;
 
-/** The lines that their shards last denied because of a mark. Any thread may call it. */
+/** The lines whose last known login a mark has ended. Any thread may call it. */
 final class DeadLines {
   static final int MAX_LINES = 20_000;
 
   private static final Set<Refusal> BY_A_MARK =
       EnumSet.of(Refusal.REVOKED, Refusal.BARRED, Refusal.LOCKED, Refusal.DEVICE_LOCKED);
 
+  /** A line of another region is cached for about so long. */
+  private static final long FRESH_MS = 10_000;
+
+  /** A new login may have come since the shard was asked. */
+  record Ended(Refusal reason, long askedAtMs) {
+    /** Null unless the refusal is a mark's. */
+    static @Nullable Ended by(@Nullable Refusal refusal, long askedAtMs) {
+      return refusal != null && BY_A_MARK.contains(refusal) ? new Ended(refusal, askedAtMs) : null;
+    }
+
+    boolean isFresh(long nowMs) {
+      return nowMs - askedAtMs < FRESH_MS;
+    }
+
+    /** Whether no login can follow, since a tag that a mark has hit never returns. */
+    boolean isFinal(Line line, View view) {
+      LoginName name = line.loginName();
+      if (!name.isTagged() || view.names().isStanding(name, line.device())) {
+        return false;
+      }
+      // A lock that was only local may have been dropped, and then retired nothing.
+      return switch (reason) {
+        case LOCKED -> view.marks().lockOn(Subject.principal(line.user())) != 0;
+        case DEVICE_LOCKED -> view.marks().lockOn(Subject.device(line.device())) != 0;
+        default -> true;
+      };
+    }
+  }
+
   /** The one that was asked about longest ago comes first. */
-  private final SequencedMap<Line, Refusal> reasons = new LinkedHashMap<>(16, 0.75f, true);
+  private final SequencedMap<Line, Ended> lines = new LinkedHashMap<>(16, 0.75f, true);
 
-  synchronized void note(Line line, LineSummary summary) {
-    summary
-        .refusal()
-        .filter(BY_A_MARK::contains)
-        .ifPresentOrElse(reason -> reasons.put(line, reason), () -> reasons.remove(line));
-    if (reasons.size() > MAX_LINES) {
-      reasons.pollFirstEntry();
+  synchronized void note(Line line, @Nullable Ended ended) {
+    if (ended == null) {
+      lines.remove(line);
+    } else if (lines.put(line, ended) == null && lines.size() > MAX_LINES) {
+      lines.pollFirstEntry();
     }
   }
 
-  /** Null unless the shard's last word was such a denial. A new login may have come since. */
-  synchronized @Nullable Refusal lastReason(Line line) {
-    return reasons.get(line);
-  }
-
-  /** Whether no login can follow that denial, since a tag that a mark has hit never returns. */
-  static boolean isFinal(Line line, Refusal reason, View view) {
-    LoginName name = line.loginName();
-    if (!name.isTagged() || view.names().isStanding(name, line.device())) {
-      return false;
-    }
-    // A lock that was only local may have been dropped, and then retired nothing.
-    return switch (reason) {
-      case LOCKED -> view.marks().lockOn(Subject.principal(line.user())) != 0;
-      case DEVICE_LOCKED -> view.marks().lockOn(Subject.device(line.device())) != 0;
-      default -> true;
-    };
+  synchronized @Nullable Ended get(Line line) {
+    return lines.get(line);
   }
 }

@@ -3,10 +3,13 @@ package latchkey.server;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Line;
+import latchkey.model.Minted;
 import latchkey.model.Prefix;
 import latchkey.model.Rights;
 import latchkey.store.LineSummary;
@@ -73,6 +76,7 @@ final class LineCache {
     private volatile long askedAtMs;
     private volatile long usedAtMs;
     private volatile @Nullable Worked worked;
+    private volatile @Nullable Minted login;
 
     /** By the records that came to this server. These two decide only how soon memory is freed. */
     private int sessions;
@@ -130,7 +134,7 @@ final class LineCache {
   }
 
   private final Map<Line, Entry> entries = new ConcurrentHashMap<>();
-  final DeadLines dead = new DeadLines();
+  private final DeadLines dead = new DeadLines();
   private final Core core;
   private Iterator<Map.Entry<Line, Entry>> candidates = Collections.emptyIterator();
 
@@ -152,8 +156,23 @@ final class LineCache {
     return entry;
   }
 
+  /** The mark that ended the line's last known login, or null. A newer login may have come. */
+  DeadLines.@Nullable Ended lastMarkOn(Line line) {
+    Entry entry = entries.get(line);
+    return entry == null ? dead.get(line) : markOn(entry);
+  }
+
+  /** A view that is older than the shard's may have a lock that was lifted. */
+  private DeadLines.@Nullable Ended markOn(Entry entry) {
+    Minted login = entry.login;
+    View view = core.view();
+    return login != null && view.index() > entry.markIndex
+        ? DeadLines.Ended.by(view.marks().revocationOf(login), entry.askedAtMs)
+        : null;
+  }
+
   void put(Line line, LineSummary summary, long askedAtMs) {
-    dead.note(line, summary);
+    dead.note(line, DeadLines.Ended.by(summary.refusal().orElse(null), askedAtMs));
     if (summary.refusal().isPresent() || line.isOverRadius() || isLocked(line)) {
       forget(line);
       return;
@@ -166,6 +185,10 @@ final class LineCache {
     Entry entry = entries.computeIfAbsent(line, _ -> new Entry());
     entry.markIndex = summary.markIndex();
     entry.known = summary.known();
+    Minted login = summary.login().orElse(null);
+    if (!Objects.equals(login, entry.login)) {
+      entry.login = login;
+    }
     entry.endMs =
         askedAtMs + (kept ? summary.liveForMs() : Math.min(BRIEF_MS, summary.liveForMs()));
     entry.expiresAtMs = kept ? core.lease.timeMs() + entry.endMs - nowMs : Long.MAX_VALUE;
@@ -214,7 +237,8 @@ final class LineCache {
         && entry.markIndex >= core.mirror.touches().latest(line);
   }
 
-  private boolean mayKeep(Line line) {
+  /** Whether the line is at a shard of this region. */
+  boolean mayKeep(Line line) {
     Device device = core.view().estate().devices().get(line.device());
     return Feature.LOGIN_NAMES.isOnAt(core.mirror.level())
         && device != null
@@ -251,6 +275,7 @@ final class LineCache {
       if (!holds(next.getKey(), entry, nowMs)
           || (entry.expiresAtMs != Long.MAX_VALUE && drained && !mayKeep(next.getKey()))
           || (entry.seemsStopped && nowMs - entry.usedAtMs > AFTER_THE_LAST_STOP_MS)) {
+        dead.note(next.getKey(), markOn(entry));
         rest.remove();
       }
     }

@@ -20,6 +20,7 @@ import latchkey.model.Prefix;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Listing;
+import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 
@@ -153,6 +154,25 @@ class PausedServerTest {
     world.runFor(ofSeconds(10));
 
     assertThat(shell.runAt(west.server(), "show version").await()).isEqualTo(REVOKED);
+  }
+
+  @InWorlds
+  void aWokenServerDeniesTheFirstCommandAfterAMarkThatItKnows(long seed) {
+    var world = World.threeRegions(seed);
+    Client west = world.region(WEST);
+    Shell tagged = west.logIn(MONITOR, SWITCH);
+    Shell abroad = west.logIn(MONITOR, Population.device(EAST, ROUTER.platform()));
+    assertThat(west.revoke(MONITOR)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    west.server().machine().setUnplugged(true);
+    west.server().process().pause();
+    world.runFor(ofSeconds(2));
+    west.server().process().resume();
+
+    for (Shell shell : List.of(abroad, tagged)) {
+      assertThat(shell.runAt(west.server(), "show version").await()).isEqualTo(REVOKED);
+    }
   }
 
   @InWorlds
