@@ -353,7 +353,7 @@ class LoginRightsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1000, 21_000})
+  @ValueSource(longs = {1000, 5000})
   void aRestartPutsItInDoubtOnlyOfMarksThatMayNotHaveBeenCommitted(long ageMs) {
     shard.loginLifetimeMs = 100 * LIFETIME_MS;
     Session shell = shard.logIn("alice", router);

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import latchkey.model.Account;
+import latchkey.model.BoxLocks;
 import latchkey.model.Drains;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
@@ -306,6 +307,9 @@ public record View(
     List<Mark> implied =
         revocations(Stream.concat(editor.ended().stream(), editor.keysOfRemoved().stream()));
     Marks noted = marks.withDemoted(editor.demoted(), index + 1).withLeft(editor.left(), index + 1);
+    noted =
+        new BoxLocks(noted, retirements, estate, next, editor.editedDevices(), level)
+            .passedAt(index + 1);
     Step step = new View(index, level, estate, noted, staged).step(next, implied, stillStaged);
     return new Step(step.view(), implied, editor.editedDevices());
   }

@@ -11,10 +11,13 @@ import latchkey.wire.FrozenPart;
 public final class Doubts {
   private static final int DATED = 16;
 
-  /** A disk may end with a deposed leader's entries, which the lost history never had. */
-  private static final long SURELY_COMMITTED_MS = 10_000;
+  /**
+   * A disk may end with a deposed leader's entries, which the lost history never had. But a leader
+   * has at most three uncommitted, and an unbroken run of this length has more.
+   */
+  private static final long SURELY_COMMITTED_MS = 2000;
 
-  /** A longer gap between two entries may be an outage, in which nothing was committed. */
+  /** A longer gap between two entries may be an outage or an election, and breaks the run. */
   private static final long LONGEST_GAP_MS = 500;
 
   /** Those of the newest doubts, each at its number's remainder. */
@@ -36,7 +39,7 @@ public final class Doubts {
 
   /** Before each entry. The last one left the shard at this index. */
   void advance(long nowMs, long index) {
-    agedMs += Math.clamp(nowMs - lastEntryMs, 0, LONGEST_GAP_MS);
+    agedMs = nowMs - lastEntryMs > LONGEST_GAP_MS ? 0 : agedMs + nowMs - lastEntryMs;
     lastEntryMs = nowMs;
     if (agedMs >= SURELY_COMMITTED_MS) {
       committedIndex = ageingIndex;

@@ -8,6 +8,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import latchkey.model.Mark;
+import latchkey.model.Prefix;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.simulation.world.Attempt;
@@ -33,6 +34,10 @@ final class Revocations {
   }
 
   private final List<SavedMark> marks = new ArrayList<>();
+
+  /** The locks that may have followed a box to another record. Nobody here releases them. */
+  private final List<SavedMark> passed = new ArrayList<>();
+
   private final List<LockHere> localLocks;
   private final Map<Subject, History.Mint> tokens = new HashMap<>();
   private final History history;
@@ -83,6 +88,30 @@ final class Revocations {
         }
       }
     }
+    passLocksOn(inventory);
+  }
+
+  private void passLocksOn(Inventory inventory) {
+    var holders = new HashMap<Prefix, String>();
+    for (Inventory.Step step : inventory.steps()) {
+      for (Prefix address : history.addresses()) {
+        step.before().at(address).ifPresent(it -> holders.put(address, it.name()));
+        String giver = holders.get(address);
+        String heir = step.after().nameAt(address);
+        if (giver != null && !heir.isEmpty() && !heir.equals(giver)) {
+          var mark = new Mark(Mark.Kind.LOCK, Subject.device(heir), 0);
+          standingAt(step.index(), Subject.device(giver))
+              .forEach(lock -> passed.add(new SavedMark(mark, step.index(), lock.sentMs)));
+        }
+      }
+    }
+  }
+
+  private List<SavedMark> standingAt(long index, Subject subject) {
+    return Stream.concat(marks.stream(), passed.stream())
+        .filter(lock -> lock.is(Mark.Kind.LOCK, subject) && lock.index < index)
+        .filter(lock -> !any(it -> releases(it, lock, lastWithOneLock) && it.index < index))
+        .toList();
   }
 
   /** Gives the subject and the index of each revocation and lock. */
@@ -144,9 +173,11 @@ final class Revocations {
   }
 
   boolean mayKill(History.Mint mint, long byMs) {
-    return any(
-        saved ->
-            saved.sentMs <= byMs && hits(saved, mint, mint.attempt().markIndex() < saved.index));
+    return Stream.concat(marks.stream(), passed.stream())
+        .anyMatch(
+            saved ->
+                saved.sentMs <= byMs
+                    && hits(saved, mint, mint.attempt().markIndex() < saved.index));
   }
 
   /** Whether a mark that was sent by then names the box, or anything of the principal's there. */
@@ -175,6 +206,7 @@ final class Revocations {
   /** By a lock that had been sent by then, and was not released up to this index. */
   boolean mayLock(Subject subject, long index, long byMs) {
     return mayLockLocally(subject, index, byMs)
+        || passed.stream().anyMatch(it -> it.is(Mark.Kind.LOCK, subject) && it.sentMs <= byMs)
         || any(
             lock ->
                 lock.is(Mark.Kind.LOCK, subject)
