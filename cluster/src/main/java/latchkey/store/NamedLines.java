@@ -186,7 +186,10 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
     book.logIn(line, opening);
   }
 
-  /** All but the first two come only from a server that has yet to learn of the upgrade. */
+  /**
+   * Inspections, execs and single records come only from a server that has yet to learn of the
+   * upgrade.
+   */
   @Override
   public Decision apply(StoreCommand command, long newestMint, long nowMs) {
     return switch (command) {
@@ -207,6 +210,7 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
               new SessionRecord(
                   SessionRecord.Kind.STOP, stop.line(), stop.task(), stamp.id(), nowMs));
       case StoreCommand.Restart _ -> Done.DONE;
+      case StoreCommand.Vacate(Line line, long index) -> vacate(line, index);
       default -> throw Refused.invalid("That has no meaning at this feature level.");
     };
   }
@@ -376,6 +380,19 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
       throw Home.movedSinceListed();
     }
     return found.orElse(line);
+  }
+
+  /**
+   * An admin has vouched that no revoked shell is left on the line, unless a mark has come since.
+   */
+  private Done vacate(Line line, long index) {
+    LineLog log = book.table().get(LineLog.class, book.kept(line));
+    if (log != null
+        && !mirror.view().names().isPlainRetired(line.user(), line.device())
+        && mirror.view().names().plainRetiredAt(line.user(), line.device()) <= index) {
+      book.forget(log);
+    }
+    return Done.DONE;
   }
 
   private Done accountOne(SessionRecord record) {

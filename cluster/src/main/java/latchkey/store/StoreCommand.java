@@ -42,6 +42,7 @@ public sealed interface StoreCommand {
         case Close close -> close.line().device();
         case End end -> end.stop().line().device();
         case Exec exec -> exec.line().device();
+        case Vacate vacate -> vacate.line().device();
       };
     }
   }
@@ -324,6 +325,13 @@ public sealed interface StoreCommand {
   /** Adds to what has moved here in a step of the drain with this id. Gives {@link Done}. */
   @Since(5)
   record Arrive(long drain, Parcel parcel) implements StoreCommand {}
+
+  /**
+   * An upstream has accepted a login on this line, whose name was not retired at this index. Gives
+   * {@link Done}.
+   */
+  @Since(6)
+  record Vacate(Line line, long index) implements FromServer {}
 
   /**
    * A line of this witness's region is being closed, which its servers may have cached. Gives

@@ -156,6 +156,14 @@ public final class Authority {
             .map(Subject::device)
             .filter(name -> estate.devices().get(name) != null)
             .collect(toSet());
+    Set<Prefix> taken =
+        edits.stream()
+            .flatMap(
+                it ->
+                    it instanceof Edit.PutDevice(Device put)
+                        ? put.addresses().stream()
+                        : Stream.empty())
+            .collect(toSet());
     edits.forEach(
         edit -> {
           if (meets(Need.SYNC) && sync.allows(edit, estate, level)) {
@@ -170,10 +178,42 @@ public final class Authority {
           if (edit instanceof Edit.PutDevice(Device device) && estate.wouldHandOver(device)) {
             throw onlyAnAdmin("give an upstream to " + device.name());
           }
+          if (Feature.UPSTREAMS_BY_ADMINS.isOnAt(level) && !estate.upstreams().isEmpty()) {
+            checkKeepsUpstreams(edit, taken);
+          }
           if (!locked.isEmpty()) {
             displacedBy(edit, estate).forEach(device -> checkNotAmong(locked, device.name()));
           }
         });
+  }
+
+  /** A box that no record of the change takes falls to the network around it. */
+  private void checkKeepsUpstreams(Edit edit, Set<Prefix> taken) {
+    for (Device old : displacedOrEditedBy(edit)) {
+      boolean isItsOwn =
+          !(edit instanceof Edit.PutDevice(Device put)) || put.name().equals(old.name());
+      if (edit instanceof Edit.PutDevice(Device put) && !put.upstream().equals(old.upstream())) {
+        throw onlyAnAdmin(
+            "change the upstream of " + put.name() + ". Name it as it is, or use 'merge: true'");
+      }
+      for (Prefix address : isItsOwn ? old.addresses() : List.<Prefix>of()) {
+        Device around =
+            taken.contains(address) || address.length() == 0
+                ? null
+                : estate.deviceAt(address.shortenedTo(address.length() - 1));
+        if (around != null && !around.upstream().equals(old.upstream())) {
+          throw onlyAnAdmin(
+              "leave the address of %s to %s, which changes its upstream"
+                  .formatted(old.name(), around.name()));
+        }
+      }
+    }
+  }
+
+  private List<Device> displacedOrEditedBy(Edit edit) {
+    Device edited =
+        edit instanceof Edit.PutDevice(Device put) ? estate.devices().get(put.name()) : null;
+    return Stream.concat(Stream.ofNullable(edited), displacedBy(edit, estate)).distinct().toList();
   }
 
   /**

@@ -12,7 +12,9 @@ public record AuthenticationReply(Status status, String message) implements Body
     GET_USER(4),
     GET_PASSWORD(5),
     RESTART(6),
-    ERROR(7);
+    ERROR(7),
+    /** Only another server sends it, and it counts as FAIL (§10.5.5). */
+    FOLLOW(0x21);
 
     private final int code;
 

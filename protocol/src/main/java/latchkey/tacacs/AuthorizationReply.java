@@ -8,7 +8,9 @@ public record AuthorizationReply(Status status, Arguments arguments, String mess
     PASS_ADD(0x01),
     PASS_REPLACE(0x02),
     FAIL(0x10),
-    ERROR(0x11);
+    ERROR(0x11),
+    /** Only another server sends it, and it counts as FAIL (§10.5.5). */
+    FOLLOW(0x21);
 
     private final int code;
 

@@ -42,9 +42,9 @@ sealed interface Dialogue {
 
   static Dialogue begin(AuthenticationStart start, boolean passwordInStart) {
     Caller caller = start.caller();
-    String objection = objection(start);
+    Objection objection = objection(start);
     if (objection != null) {
-      return new Refused(caller, objection);
+      return new Refused(caller, objection.reason());
     }
     boolean hasBoth = passwordInStart && !caller.user().isEmpty() && !start.data().isEmpty();
     return hasBoth || start.type() == AuthenticationStart.PAP
@@ -52,18 +52,27 @@ sealed interface Dialogue {
         : new Asking(caller, 1);
   }
 
-  private static @Nullable String objection(AuthenticationStart start) {
+  /** Why no token can log in by this method. */
+  record Objection(String method, String reason) {}
+
+  static @Nullable Objection objection(AuthenticationStart start) {
     if (start.action() != AuthenticationStart.ACTION_LOGIN) {
-      return "Only logins are supported: a token is not a password that can be changed or sent.";
+      return new Objection(
+          "password",
+          "Only logins are supported: a token is not a password that can be changed or sent.");
     }
     if (start.service() == AuthenticationStart.SERVICE_ENABLE) {
-      return "Enable is not supported: your role sets the privilege level at login.";
+      return new Objection(
+          "enable", "Enable is not supported: your role sets the privilege level at login.");
     }
     return switch (start.type()) {
       case AuthenticationStart.ASCII, AuthenticationStart.PAP -> null;
       case AuthenticationStart.CHAP, AuthenticationStart.MSCHAP, AuthenticationStart.MSCHAPV2 ->
-          "CHAP cannot work, because only hashes of tokens are kept. Use ASCII or PAP.";
-      default -> "This authentication type is not supported. Use ASCII or PAP.";
+          new Objection(
+              "chap",
+              "CHAP cannot work, because only hashes of tokens are kept. Use ASCII or PAP.");
+      default ->
+          new Objection("other", "This authentication type is not supported. Use ASCII or PAP.");
     };
   }
 }

@@ -38,11 +38,24 @@ final class Exchanges {
       int nextSequence,
       byte[] key,
       long expiresMs,
-      Relay.@Nullable Login relayed) {
+      @Nullable Relayed relayed) {
     void end() {
       if (relayed != null) {
-        relayed.close();
+        relayed.login.close();
       }
+    }
+  }
+
+  private static final class Relayed {
+    final Relay.Login login;
+    final Dialogue.@Nullable Objection objection;
+
+    /** Whether the other server's last prompt was for the user. */
+    boolean wantsAName;
+
+    Relayed(Relay relay, Dialogue.@Nullable Objection objection) {
+      this.objection = objection;
+      login = relay.logIn(objection == null ? null : objection.method());
     }
   }
 
@@ -155,17 +168,28 @@ final class Exchanges {
       return false;
     }
     Relay relay = client.relay();
-    Relay.Login relayed = prompt.relayed();
-    Caller caller = prompt.asking().caller();
-    if (relayed != null && relay != null && relay.mayPassOn(caller, answer.typed())) {
+    Relayed relayed = prompt.relayed();
+    Dialogue next = prompt.asking().answer(answer.typed());
+    boolean isAName = relayed != null && relayed.wantsAName;
+    Caller caller =
+        isAName && next instanceof Dialogue.Asking named
+            ? named.caller()
+            : prompt.asking().caller();
+    if (relayed != null
+        && relay != null
+        && !(isAName && next instanceof Dialogue.Refused)
+        && relay.mayPassOn(caller, answer.typed())) {
       await(
           header,
           key,
           started(() -> passOn(header, key, caller, relayed, Verbatim.of(packet, key, answer))));
       return true;
     }
-    Dialogue next = prompt.asking().answer(answer.typed());
-    await(header, key, started(() -> proceed(header, key, next, client.under(key))));
+    Dialogue ours =
+        relayed == null || relayed.objection == null
+            ? next
+            : new Dialogue.Refused(caller, relayed.objection.reason());
+    await(header, key, started(() -> proceed(header, key, ours, client.under(key))));
     return false;
   }
 
@@ -244,7 +268,12 @@ final class Exchanges {
     return switch (request.body()) {
       case AuthenticationStart start
           when !asksForAUser(start) && relay.mayPassOn(start.caller(), start.data()) ->
-          passOn(header, request.key(), start.caller(), relay.logIn(start.caller()), whole);
+          passOn(
+              header,
+              request.key(),
+              start.caller(),
+              new Relayed(relay, Dialogue.objection(start)),
+              whole);
       case AuthorizationRequest asked when relay.takes(asked.caller().user()) ->
           inTime(relay.authorize(asked, whole.masked(relay::masked)), asked, client);
       default -> ask(header, request, client);
@@ -258,22 +287,24 @@ final class Exchanges {
   }
 
   private CompletableFuture<Body> passOn(
-      Header header, byte[] key, Caller caller, Relay.Login login, Verbatim request) {
-    Prompt prompt = openPrompt(header, key, new Dialogue.Asking(caller, 1), login);
-    return login
-        .send(request)
+      Header header, byte[] key, Caller caller, Relayed relayed, Verbatim request) {
+    Prompt prompt = openPrompt(header, key, new Dialogue.Asking(caller, 1), relayed);
+    return relayed
+        .login
+        .send(caller, request)
         .whenCompleteAsync(
             (reply, _) -> {
-              if (!(reply instanceof Verbatim theirs && theirs.isPrompt())) {
+              relayed.wantsAName = reply instanceof Verbatim it && it.is(Status.GET_USER);
+              if (!relayed.wantsAName && !(reply instanceof Verbatim theirs && theirs.isPrompt())) {
                 prompts.remove(header.sessionId(), prompt);
-                login.close();
+                relayed.login.close();
               }
             },
             transport);
   }
 
   private Prompt openPrompt(
-      Header header, byte[] key, Dialogue.Asking asking, Relay.@Nullable Login relayed) {
+      Header header, byte[] key, Dialogue.Asking asking, @Nullable Relayed relayed) {
     var prompt =
         new Prompt(
             asking, header.sequence() + 2, key, transport.monotonicMs() + PROMPT_MS, relayed);
@@ -317,7 +348,7 @@ final class Exchanges {
               header,
               key,
               caller,
-              relay.logIn(caller),
+              new Relayed(relay, null),
               Verbatim.of(AuthenticationStart.ascii(caller, "")));
         }
         openPrompt(header, key, asking, null);

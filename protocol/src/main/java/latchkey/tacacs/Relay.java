@@ -1,6 +1,7 @@
 package latchkey.tacacs;
 
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Passes some of one device's requests on to another server. No method may block. */
 public interface Relay {
@@ -8,8 +9,9 @@ public interface Relay {
   interface Login {
     /**
      * Gives the other server's reply as a {@link Verbatim}, or else a reply that ends the login.
+     * The caller changes only if it had no name.
      */
-    CompletableFuture<Body> send(Verbatim request);
+    CompletableFuture<Body> send(Caller caller, Verbatim request);
 
     /** Nothing more will be sent. A reply that is owed still comes. */
     void close();
@@ -21,7 +23,8 @@ public interface Relay {
   /** The text without any secret that the other server must not see. */
   String masked(String text);
 
-  Login logIn(Caller caller);
+  /** {@code method} names one by which no token could log in, and is otherwise null. */
+  Login logIn(@Nullable String method);
 
   CompletableFuture<AuthorizationReply> authorize(AuthorizationRequest request, Verbatim masked);
 

@@ -1,21 +1,27 @@
 package latchkey.server;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.joining;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import latchkey.consensus.Done;
 import latchkey.feed.Knowledge;
 import latchkey.model.ArgumentLists;
 import latchkey.model.Device;
 import latchkey.model.Estate;
+import latchkey.model.Layout;
 import latchkey.model.Line;
+import latchkey.model.LocalLocks;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Rights;
 import latchkey.model.Role;
 import latchkey.model.Upstream;
 import latchkey.store.LineSummary;
+import latchkey.store.StoreCommand;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +32,12 @@ public final class UpstreamGuard {
   public static final String EVENT = "upstream";
   public static final String OK = "ok";
   public static final String DENIED = "denied";
+  public static final String ABANDONED = "abandoned";
   public static final String NO_ANSWER = "no_answer";
 
   private final Core core;
   private final Naming naming;
+  private final DistantLocks distantLocks;
   private final UpstreamNames names = new UpstreamNames();
   private final Function<Asker, LineReads> reads;
 
@@ -37,10 +45,47 @@ public final class UpstreamGuard {
     this.core = core;
     this.reads = reads;
     naming = new Naming(core);
+    distantLocks = new DistantLocks(core);
   }
 
   /** Gives the upstream to ask, or fails with {@link Refused}. */
   public CompletableFuture<Upstream> admit(Asker asker) {
+    return admit(asker, this::requireNoRevokedLogin);
+  }
+
+  /** The same for a step of a login, which no earlier login on its line is in the way of. */
+  public CompletableFuture<Upstream> admitLogin(Asker asker) {
+    return admit(asker, _ -> completedFuture(null));
+  }
+
+  /** For a login that the upstream has accepted. Like a token's, it takes its line over. */
+  public CompletableFuture<?> accept(Asker asker) {
+    return admit(
+        asker,
+        named ->
+            requireNoRevokedLogin(named)
+                .exceptionallyCompose(
+                    failure ->
+                        Refused.reasonOf(failure).undecided()
+                                || !Feature.VACATED_LINES.isOnAt(core.mirror.level())
+                            ? failedFuture(failure)
+                            : vacate(named).thenCompose(_ -> requireNoRevokedLogin(named))));
+  }
+
+  private CompletableFuture<Done> vacate(Asker asker) {
+    var command = new StoreCommand.Vacate(asker.line(), core.mirror.index());
+    return core.loop.call(
+        () ->
+            core.shard(homeOf(asker))
+                .decide(command.index(), () -> command, Done.class, Core.HOLD_MS));
+  }
+
+  private Layout.Shard homeOf(Asker asker) {
+    return core.around.layout().homeOf(asker.device());
+  }
+
+  private CompletableFuture<Upstream> admit(
+      Asker asker, Function<Asker, CompletableFuture<Void>> atItsShard) {
     return naming.ask(
         asker,
         Core.HOLD_MS,
@@ -48,12 +93,15 @@ public final class UpstreamGuard {
             core.lease
                 .require(Core.HOLD_MS)
                 .thenApply(_ -> upstreamOf(named))
-                .thenCompose(_ -> requireNoRevokedLogin(named))
+                .thenCompose(
+                    _ ->
+                        CompletableFuture.allOf(
+                            distantLocks.watch(homeOf(named).region()), atItsShard.apply(named)))
                 .thenApply(_ -> upstreamOf(named)));
   }
 
   /** A login that died stays dead after its name is closed. */
-  private CompletableFuture<?> requireNoRevokedLogin(Asker asker) {
+  private CompletableFuture<Void> requireNoRevokedLogin(Asker asker) {
     Line line = asker.line();
     boolean wasEverRevoked = core.view().names().retaggedAt(line.user(), line.device()) != 0;
     if (!asker.device().platform().mayAskAboutCommands()
@@ -70,7 +118,12 @@ public final class UpstreamGuard {
     Line line = asker.line();
     naming.requireProven(asker);
     refuse(core.localLocks().against(line));
-    names.meantBy(asker.user(), core.view()).forEach(user -> requireClear(user, line.device()));
+    LocalLocks atHome = distantLocks.of(homeOf(asker).region());
+    refuse(atHome.against(line));
+    for (String user : names.meantBy(asker.user(), core.view())) {
+      refuse(atHome.against(user, line.device()));
+      requireClear(user, line.device());
+    }
     refuse(core.foresight.awaits(line) ? Refusal.NO_STORE : null);
     Estate estate = core.knowledge().estate();
     Device record = estate.deviceAt(asker.address());
@@ -96,9 +149,16 @@ public final class UpstreamGuard {
     }
   }
 
-  /** Completes once the device may be told. Like a token's, a login waits for its record (P13). */
-  public CompletableFuture<?> recordLogin(Asker asker, String outcome) {
-    String[] fields = fields(asker, outcome, "login", null);
+  /**
+   * Completes once the device may be told. Like a token's, a login waits for its record (P13).
+   *
+   * @param method one that Latchkey lacks, such as "enable"; or null
+   */
+  public CompletableFuture<?> recordLogin(Asker asker, @Nullable String method, String outcome) {
+    String[] fields =
+        method == null
+            ? fields(asker, outcome, "login", null)
+            : fields(asker, outcome, method, "unsupported", "command", "");
     if (outcome.equals(OK)) {
       return Stake.GRANT.record(core, EVENT, fields);
     }

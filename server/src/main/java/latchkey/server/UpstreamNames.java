@@ -2,15 +2,18 @@ package latchkey.server;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import java.text.Normalizer;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import latchkey.feed.View;
 import latchkey.model.Account;
-import latchkey.model.Names;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Retirement;
@@ -24,26 +27,62 @@ final class UpstreamNames {
   private static final Pattern SPELLING =
       Pattern.compile("(?:[a-z0-9._-]+\\\\)?(?<name>(?<bare>[a-z0-9._-]+)(?:@[a-z0-9._@-]*)?)");
 
+  private static final Pattern FORBIDDEN = Pattern.compile("[\\p{Cc}\\x{fffd}]");
+  private static final Pattern UNSEEN = Pattern.compile("[\\p{M}\\p{Cf}]");
+  private static final Pattern SIGN = Pattern.compile("[^a-z0-9._-]");
+  private static final Pattern AROUND_A_DOMAIN = Pattern.compile("[\\\\/@%]");
+  private static final Predicate<String> PRINCIPAL =
+      Pattern.compile("[a-z0-9].{0,63}").asMatchPredicate();
+
+  /** Unicode takes no accent off these, but Active Directory does. */
+  private static final Map<String, String> WHOLE_LETTERS =
+      Map.of(
+          "ø", "o", "ł", "l", "đ", "d", "ð", "d", "ħ", "h", "ŧ", "t", "æ", "ae", "œ", "oe", "þ",
+          "th", "ß", "ss");
+
+  /** For a name with no word in it, so that what holds for its whole device is still checked. */
+  private static final String NOBODY = "nobody@upstream.invalid";
+
   private final ByLocalPart<Account> accounts = new ByLocalPart<>(it -> it.principal().name());
 
   /** These outlast their principals. */
   private final ByLocalPart<Retirement> retired = new ByLocalPart<>(Retirement::name);
 
   /**
-   * The names need not all be those of principals. Throws {@link Refused} for any spelling but
-   * {@code alice}, {@code alice@corp} and {@code CORP\alice}, in any case. An upstream may skip
-   * spaces, accents or whatever else another one holds.
+   * Names that principals could have, and at least one. Beyond {@code alice}, {@code alice@corp}
+   * and {@code CORP\alice}, an upstream may skip any accent or sign, or end the name at it. Throws
+   * {@link Refused} for what RFC 8907 allows in no name.
    */
   Set<String> meantBy(String typed, View view) {
-    var spelling = SPELLING.matcher(Names.fold(typed));
-    if (!spelling.matches()) {
+    if (FORBIDDEN.matcher(typed).find()) {
       throw new Refused(Refusal.INVALID);
     }
-    String bare = spelling.group("bare");
-    var all = new LinkedHashSet<>(List.of(spelling.group("name"), bare));
-    all.addAll(accounts.find(bare, view.estate().accounts()));
-    all.addAll(retired.find(bare, view.retirements().principals()));
-    return all;
+    var all = new LinkedHashSet<String>();
+    for (String name : readingsOf(inPlainLetters(typed)).filter(PRINCIPAL).toList()) {
+      all.add(name);
+      all.addAll(accounts.find(name, view.estate().accounts()));
+      all.addAll(retired.find(name, view.retirements().principals()));
+    }
+    return all.isEmpty() ? Set.of(NOBODY) : all;
+  }
+
+  private static Stream<String> readingsOf(String text) {
+    var usual = SPELLING.matcher(text);
+    if (usual.matches()) {
+      return Stream.of(usual.group("name"), usual.group("bare"));
+    }
+    return Stream.concat(
+        SIGN.splitAsStream(text),
+        AROUND_A_DOMAIN.splitAsStream(text).map(part -> SIGN.matcher(part).replaceAll("")));
+  }
+
+  private static String inPlainLetters(String typed) {
+    String text = Normalizer.normalize(typed, Normalizer.Form.NFKD);
+    text = UNSEEN.matcher(text.toUpperCase(Locale.ROOT).toLowerCase(Locale.ROOT)).replaceAll("");
+    for (var letter : WHOLE_LETTERS.entrySet()) {
+      text = text.replace(letter.getKey(), letter.getValue());
+    }
+    return text;
   }
 
   /** The names like {@code alice@corp} in a table, by what comes before the {@code @}. */

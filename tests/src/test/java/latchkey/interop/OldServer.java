@@ -102,6 +102,12 @@ final class OldServer implements AutoCloseable {
 
   private static Body answer(Body request) {
     return switch (request) {
+      case AuthenticationStart it when it.caller().user().isEmpty() ->
+          new AuthenticationReply(Status.GET_USER, "Username: ");
+      case AuthenticationContinue it when it.typed().startsWith("job-") ->
+          new AuthenticationReply(Status.GET_PASSWORD, "Old password: ");
+      case AuthenticationContinue it when it.typed().equals("elsewhere") ->
+          new AuthenticationReply(Status.FOLLOW, "");
       case AuthenticationStart it when it.data().isEmpty() ->
           new AuthenticationReply(Status.GET_PASSWORD, "Old password: ");
       case AuthenticationStart it -> verdictOn(it.data());

@@ -36,7 +36,7 @@ record RouterShell(InetSocketAddress server, String router, String secret, Strin
     return ask(AuthenticationStart.pap(caller(user), password));
   }
 
-  String enable(String password) throws IOException {
+  String enable(String... typed) throws IOException {
     return ask(
         new AuthenticationStart(
             AuthenticationStart.ACTION_LOGIN,
@@ -45,7 +45,7 @@ record RouterShell(InetSocketAddress server, String router, String secret, Strin
             AuthenticationStart.SERVICE_ENABLE,
             caller(user),
             ""),
-        password);
+        typed);
   }
 
   /** The empty command is the shell itself. */

@@ -115,6 +115,12 @@ class UpstreamIT {
     assertThat(plain.enable(PASSWORD)).startsWith("PASS");
     assertThat(plain.logIn("expired", PASSWORD)).startsWith("PASS");
     assertThat(plain.logIn("again", PASSWORD)).startsWith("FAIL");
+    assertThat(plain.logIn("elsewhere")).startsWith("FAIL");
+    assertThat(plain.logIn("expired")).startsWith("GET_DATA");
+    assertThat(shellOf("").enable(job, PASSWORD)).startsWith("PASS");
+    assertThat(shellOf("$enab15$").enable(PASSWORD)).startsWith("PASS");
+    TokenReply forEnable = mint();
+    assertThat(shellOf("").enable(forEnable.user(), forEnable.token())).startsWith("FAIL");
     assertThat(shellOf("not-a-principal").logIn(PASSWORD)).startsWith("PASS");
     assertThat(shellOf(PASSWORD).logInAtTheConsole("typed-in-the-wrong-order")).startsWith("FAIL");
     TokenReply token = mint();
@@ -122,7 +128,7 @@ class UpstreamIT {
 
     assertThat(plain.account("exit")).isEqualTo("SUCCESS");
     assertThat(latchkey("audit", "--device", router, "--event", "upstream").output())
-        .contains("user=not-a-principal", "outcome=denied")
+        .contains("user=not-a-principal", "outcome=denied", "outcome=abandoned", "request=enable")
         .doesNotContain(PASSWORD, "typed-in-the-wrong-order");
   }
 
@@ -173,7 +179,15 @@ class UpstreamIT {
   void aLockReachesTheOtherSpellingsOfItsUser() throws Exception {
     add("ios", "old");
     var spellings =
-        List.of("CORP\\" + job, job + "@corp.example", "J" + job.substring(1) + "@CORP");
+        List.of(
+            "corp/" + job,
+            job + " ",
+            job + "%corp",
+            job.replace('o', 'ö'),
+            job.replace('o', 'ø'),
+            "CORP\\" + job,
+            job + "@corp.example",
+            "J" + job.substring(1) + "@CORP");
     for (String spelling : spellings) {
       assertThat(shellOf(spelling).logIn(PASSWORD)).as(spelling).startsWith("PASS");
     }
@@ -184,8 +198,9 @@ class UpstreamIT {
       assertThat(shellOf(spelling).logIn(PASSWORD)).as(spelling).matches("FAIL.*locked.*");
       assertThat(shellOf(spelling).run("show version")).as(spelling).matches("FAIL.*locked.*");
     }
+    assertThat(shellOf("").enable(job, PASSWORD)).matches("FAIL.*locked.*");
     assertThat(shellOf("CORP\\" + job + ".junior").logIn(PASSWORD)).startsWith("PASS");
-    for (String odd : List.of("corp/" + job, job + " ", job + "%corp", job.replace('o', 'ö'))) {
+    for (String odd : List.of(job + "\0x", job + "\n")) {
       assertThat(shellOf(odd).logIn(PASSWORD)).as(odd).startsWith("FAIL");
     }
   }
@@ -296,6 +311,10 @@ class UpstreamIT {
 
     apply(device("ios", "old"));
     close("--device", router);
+    assertThat(
+            latchkey("apply", file(device("ios", "")), "--key-file", dir.resolve("stock.key"))
+                .output())
+        .contains("Only an admin may change the upstream");
     assertThat(latchkey("apply", file("remove: {upstreams: [old]}")).output())
         .contains("needs upstream old");
     assertThat(latchkey("get", "upstreams").output()).contains(old.address());

@@ -215,6 +215,11 @@ public final class LoginBook {
     lostTheUpgrade |= index < mirror.view().retirements().begunAt();
   }
 
+  /** For a line whose logins have no shell left. */
+  public void forget(LineLog log) {
+    table.remove(log);
+  }
+
   /** Takes out these lines of these devices, for another shard to {@link #receive}. */
   public List<Entry> remove(Predicate<String> devices, Predicate<Line> lines) {
     var removed = new ArrayList<Entry>();

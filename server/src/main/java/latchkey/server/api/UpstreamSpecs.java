@@ -2,6 +2,7 @@ package latchkey.server.api;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import latchkey.api.UpstreamSpec;
 import latchkey.model.Device;
 import latchkey.model.Estate;
@@ -70,11 +71,11 @@ record UpstreamSpecs(DeviceSecrets secrets, int level) {
       return List.of();
     }
     List<String> names =
-        after
-            .devices()
-            .notIn(before.devices())
-            .filter(it -> before.wouldHandOver(it) && before.deviceAt(it.prefix()) != null)
-            .map(Device::name)
+        Stream.concat(
+                after.devices().notIn(before.devices()), before.devices().notIn(after.devices()))
+            .flatMap(it -> it.addresses().stream())
+            .flatMap(address -> handedOver(before.deviceAt(address), after.deviceAt(address)))
+            .distinct()
             .sorted()
             .toList();
     return SecretWarnings.warning(
@@ -83,6 +84,12 @@ record UpstreamSpecs(DeviceSecrets secrets, int level) {
                 : "Devices whose plain login names go to an upstream, with any shell that a token opened under one. Check with 'latchkey logins' that none is open",
             names)
         .toList();
+  }
+
+  private static Stream<String> handedOver(@Nullable Device from, @Nullable Device to) {
+    return from != null && to != null && to.hasAnUpstream() && !from.hasAnUpstream()
+        ? Stream.of(to.name())
+        : Stream.empty();
   }
 
   private void requireLevel() {

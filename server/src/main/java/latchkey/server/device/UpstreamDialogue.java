@@ -3,6 +3,7 @@ package latchkey.server.device;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +40,7 @@ final class UpstreamDialogue {
     var _ = ended.thenAccept(step.reply()::completeExceptionally);
     if (started) {
       steps.add(Optional.of(step));
-    } else if (!UpstreamServers.start(servers.logins, 1, () -> run(route, step))) {
+    } else if (!servers.startLogin(route.box(), () -> run(route, step))) {
       ended.complete(new IOException("too many logins are open"));
     }
     started = true;
@@ -59,7 +60,10 @@ final class UpstreamDialogue {
           first.reply().complete(UpstreamServers.ask(call, first.request(), withinMs));
           carryOn(call);
         } catch (IOException e) {
-          servers.failed(route, server, e);
+          // A server that is well may hang up on a slow typist.
+          if (!first.reply().isDone() || e instanceof SocketTimeoutException) {
+            servers.failed(route, server, e);
+          }
         }
         if (first.reply().isDone()) {
           return;

@@ -6,6 +6,7 @@ import static latchkey.server.UpstreamGuard.OK;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import latchkey.model.Keyring;
 import latchkey.model.LoginName;
 import latchkey.model.Prefix;
@@ -24,6 +25,7 @@ import latchkey.tacacs.Body;
 import latchkey.tacacs.Caller;
 import latchkey.tacacs.Relay;
 import latchkey.tacacs.Verbatim;
+import org.jspecify.annotations.Nullable;
 
 /** Answers one box's requests under plain names from its device's upstream. */
 record UpstreamRelay(TacacsDevice client, Prefix box, UpstreamServers servers) implements Relay {
@@ -43,62 +45,92 @@ record UpstreamRelay(TacacsDevice client, Prefix box, UpstreamServers servers) i
   }
 
   @Override
-  public Login logIn(Caller caller) {
-    Asker asker = client.asker(caller);
-    var dialogue = new UpstreamDialogue(servers);
-    return new Login() {
-      private CompletableFuture<?> owed = CompletableFuture.completedFuture(null);
-
-      @Override
-      public CompletableFuture<Body> send(Verbatim request) {
-        CompletableFuture<Body> answer =
-            admit(asker)
-                .thenCompose(route -> dialogue.send(route, request))
-                .thenCompose(reply -> recorded(asker, reply))
-                .exceptionally(failure -> refusedLogin(asker, failure));
-        owed = answer;
-        return answer;
-      }
-
-      @Override
-      public void close() {
-        var _ = owed.whenComplete((_, _) -> dialogue.close());
-      }
-    };
+  public Login logIn(@Nullable String method) {
+    return new RelayedLogin(method);
   }
 
-  private CompletableFuture<Body> recorded(Asker asker, Verbatim reply) {
-    if (reply.isPrompt()) {
-      return CompletableFuture.completedFuture(reply);
-    }
-    if (reply.is(Status.PASS)) {
-      // A lock may have come while the upstream was thinking.
-      return admit(asker)
-          .thenCompose(_ -> guard().recordLogin(asker, count("login", OK)).thenApply(_ -> reply));
-    }
-    // The answer to a second prompt for the user could be a name that is locked here.
-    Body refusal = reply.is(Status.GET_USER) ? new AuthenticationReply(Status.FAIL, "") : reply;
-    return guard().recordLogin(asker, count("login", DENIED)).thenApply(_ -> refusal);
-  }
+  /** Each step follows the last one's answer. */
+  private final class RelayedLogin implements Login {
+    private final UpstreamDialogue dialogue = new UpstreamDialogue(servers);
+    private final @Nullable String method;
+    private CompletableFuture<?> owed = CompletableFuture.completedFuture(null);
 
-  private Body refusedLogin(Asker asker, Throwable failure) {
-    Optional<Refusal> reason = reasonOf(failure);
-    var _ = guard().recordLogin(asker, count("login", reason.map(Refusal::code).orElse(NO_ANSWER)));
-    return new AuthenticationReply(
-        reason.map(Refusal::undecided).orElse(true) ? Status.ERROR : Status.FAIL,
-        reason.map(UpstreamRelay::messageOf).orElse(SILENT));
+    /** Set while the upstream has met something typed with another prompt, as for a wrong guess. */
+    private final AtomicReference<@Nullable Asker> unrecorded = new AtomicReference<>();
+
+    RelayedLogin(@Nullable String method) {
+      this.method = method;
+    }
+
+    @Override
+    public CompletableFuture<Body> send(Caller caller, Verbatim request) {
+      Asker asker = client.asker(caller);
+      unrecorded.set(request.awaitsAPrompt() ? null : asker);
+      CompletableFuture<Body> answer =
+          routed(guard().admitLogin(asker))
+              .thenCompose(route -> dialogue.send(route, request))
+              .thenCompose(reply -> recorded(asker, reply))
+              .exceptionally(failure -> refused(asker, failure));
+      owed = answer;
+      return answer;
+    }
+
+    @Override
+    public void close() {
+      var _ =
+          owed.whenComplete(
+              (_, _) -> {
+                dialogue.close();
+                Asker asker = unrecorded.getAndSet(null);
+                if (asker != null) {
+                  var _ = record(asker, UpstreamGuard.ABANDONED);
+                }
+              });
+    }
+
+    private CompletableFuture<Body> recorded(Asker asker, Verbatim reply) {
+      if (reply.isPrompt() || (reply.is(Status.GET_USER) && asker.user().isEmpty())) {
+        return CompletableFuture.completedFuture(reply);
+      }
+      if (reply.is(Status.PASS)) {
+        // A lock may have come while the upstream was thinking.
+        return guard().accept(asker).thenCompose(_ -> record(asker, OK).thenApply(_ -> reply));
+      }
+      // After a second prompt for the user, the device and the upstream could mean two people.
+      Body refusal =
+          reply.is(Status.GET_USER) || reply.is(Status.FOLLOW)
+              ? new AuthenticationReply(Status.FAIL, "")
+              : reply;
+      return record(asker, DENIED).thenApply(_ -> refusal);
+    }
+
+    private Body refused(Asker asker, Throwable failure) {
+      Optional<Refusal> reason = reasonOf(failure);
+      var _ = record(asker, reason.map(Refusal::code).orElse(NO_ANSWER));
+      return new AuthenticationReply(
+          reason.map(Refusal::undecided).orElse(true) ? Status.ERROR : Status.FAIL,
+          reason.map(UpstreamRelay::messageOf).orElse(SILENT));
+    }
+
+    private CompletableFuture<?> record(Asker asker, String outcome) {
+      unrecorded.set(null);
+      return guard().recordLogin(asker, method, count("login", outcome));
+    }
   }
 
   @Override
   public CompletableFuture<AuthorizationReply> authorize(
       AuthorizationRequest request, Verbatim masked) {
     Asker asker = client.asker(request.caller());
-    return admit(asker)
+    return routed(guard().admit(asker))
         .thenCompose(route -> servers.authorize(route, masked))
         .handle(
             (theirs, failure) -> {
               if (failure == null) {
                 var reply = (AuthorizationReply) theirs.meaning();
+                if (reply.status() == AuthorizationReply.Status.FOLLOW) {
+                  reply = AuthorizationReply.fail("");
+                }
                 record(
                     asker, request, reply.status() == AuthorizationReply.Status.FAIL ? DENIED : OK);
                 return reply;
@@ -135,10 +167,8 @@ record UpstreamRelay(TacacsDevice client, Prefix box, UpstreamServers servers) i
         .flatMap(this::routeTo);
   }
 
-  private CompletableFuture<Route> admit(Asker asker) {
-    return guard()
-        .admit(asker)
-        .thenApply(it -> routeTo(it).orElseThrow(() -> new Refused(Refusal.INTERNAL)));
+  private CompletableFuture<Route> routed(CompletableFuture<Upstream> admitted) {
+    return admitted.thenApply(it -> routeTo(it).orElseThrow(() -> new Refused(Refusal.INTERNAL)));
   }
 
   /** Empty if this server's keyring does not open the secret. */

@@ -11,7 +11,9 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -39,6 +41,7 @@ final class UpstreamServers {
   /** The listener itself denies a command after 1.8 s. */
   private static final int ANSWER_MS = 1600;
 
+  private static final int MOST_LOGINS = 512;
   private static final int NEXT_SERVER_MS = 400;
   private static final int CONNECT_MS = 1000;
   private static final int RECORD_MS = 5000;
@@ -56,7 +59,8 @@ final class UpstreamServers {
     void run() throws InterruptedException;
   }
 
-  final Semaphore logins = new Semaphore(256);
+  private final Semaphore logins = new Semaphore(MOST_LOGINS);
+  private final Map<Prefix, Integer> loginsByBox = new ConcurrentHashMap<>();
   private final Semaphore authorizations = new Semaphore(512);
   private final Semaphore recordBytes = new Semaphore(32 << 20);
   private final Semaphore recordCalls = new Semaphore(64, true);
@@ -155,8 +159,28 @@ final class UpstreamServers {
     return reply;
   }
 
+  /** False if the box has as many logins open as there is room left, so that it never takes all. */
+  boolean startLogin(Prefix box, Task task) {
+    Runnable ended =
+        () -> loginsByBox.computeIfPresent(box, (_, open) -> open == 1 ? null : open - 1);
+    Task counted =
+        () -> {
+          try {
+            task.run();
+          } finally {
+            ended.run();
+          }
+        };
+    if (loginsByBox.merge(box, 1, Integer::sum) <= logins.availablePermits()
+        && start(logins, 1, counted)) {
+      return true;
+    }
+    ended.run();
+    return false;
+  }
+
   /** False if there is no room for the task. */
-  static boolean start(Semaphore room, int size, Task task) {
+  private static boolean start(Semaphore room, int size, Task task) {
     if (!room.tryAcquire(size)) {
       return false;
     }
@@ -182,7 +206,9 @@ final class UpstreamServers {
   static Call dial(Route route, Server server) throws IOException {
     var socket = new Socket(Proxy.NO_PROXY);
     try {
-      bind(socket, route.upstream().sourceAddresses());
+      bind(socket, route.upstream().sourceAddresses(), server);
+      // A reply shows that its request has arrived, and a usual close would hold the port for 60 s.
+      socket.setSoLinger(true, 0);
       socket.setTcpNoDelay(true);
       socket.connect(
           new InetSocketAddress(server.address().firstAddress(), server.port()), CONNECT_MS);
@@ -197,8 +223,11 @@ final class UpstreamServers {
     }
   }
 
-  private static void bind(Socket socket, List<Prefix> sources) throws IOException {
+  private static void bind(Socket socket, List<Prefix> sources, Server server) throws IOException {
     for (Prefix source : sources) {
+      if (source.firstAddress().getClass() != server.address().firstAddress().getClass()) {
+        continue;
+      }
       try {
         socket.bind(new InetSocketAddress(source.firstAddress(), 0));
         return;
@@ -207,7 +236,7 @@ final class UpstreamServers {
       }
     }
     if (!sources.isEmpty()) {
-      throw new IOException("this machine has none of the source_addresses");
+      throw new IOException("this machine has none of the source_addresses of its family");
     }
   }
 
