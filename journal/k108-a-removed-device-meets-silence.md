@@ -14,11 +14,11 @@ A reply needs the device's key, and the key went with the record. Only a device 
 | Reply with the unencrypted flag | Devices drop such a packet (RFC 8907, section 4.5) |
 | Let each server remember the keys that it has seen | A restart forgets them |
 | Keep the whole removed record | It misses a new address, and such a record could be mistaken for a live one |
-| **Keep the sealed secrets with the vacated address** | Chosen. The directory already keeps that address for good |
+| Keep the sealed secrets with the vacated address | Built first. A model tester of the fix broke it in minutes: a second record that leaves the address overwrote them, and a new secret on a record that stays kept none |
+| **A table of the secrets that each address has lost** | Chosen. It does not care which kind of edit took them |
 
 From level 6 a former key opens a request only to refuse it: FAIL for a command, and ERROR for a login or a record. So a retired box still falls back to its local login, as it did on silence. `reseal` covers these secrets.
 
-The cost is one sealed secret for each vacated address, for good. An address that was vacated before the commit of level 6 has none.
-A key that is taken out of a record which stays is not kept either, so a box that still uses it gets a reply that it cannot read. That is open.
+The cost is up to eight sealed secrets for each address, for good, so a rotation of every device's secret adds an entry for each. A secret that was lost before the commit of level 6 is not kept.
 
 `ConnectionTest.aBoxWhoseRecordHasLeftIsDeniedUnderItsOwnKey` and `RemovedResealTest` hold the two halves, and `revocation-removed-device-meets-silence` shows the whole.

@@ -16,6 +16,7 @@ import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
 import latchkey.model.FingerprintBucket;
 import latchkey.model.Fingerprints;
+import latchkey.model.FormerKeys;
 import latchkey.model.Growth;
 import latchkey.model.Growths;
 import latchkey.model.Lineage;
@@ -102,6 +103,9 @@ public final class Image {
         }
       }
     }
+
+    @Since(6)
+    record LostKeys(List<FormerKeys.Lost> keys) implements Content {}
   }
 
   private static final Codec<Content> CODEC = Codec.labelled(Content.class);
@@ -151,6 +155,7 @@ public final class Image {
     addAll(estate.lineages().byName().buckets(), Content.Inheritors::new);
     addAll(estate.lineages().vacated().buckets(), Content.Vacated::new);
     addAll(estate.lineages().former().buckets(), Content.Former::new);
+    addAll(estate.lineages().keys().byAddress().buckets(), Content.LostKeys::new);
     if (view.lost().kept().length > 0) {
       parts.add(() -> new Content.Kept(view.lost().kept(), view.lost().passed()));
     }
@@ -204,6 +209,7 @@ public final class Image {
     private final List<byte[]> credentials = new ArrayList<>();
     private final Map<Long, List<List<Edit>>> staged = new TreeMap<>();
     private final List<Lineage> lineages = new ArrayList<>();
+    private final List<FormerKeys.Lost> lostKeys = new ArrayList<>();
     private final List<Lineage.Origin> vacated = new ArrayList<>();
     private final List<Lineage> former = new ArrayList<>();
     private Content.Kept kept = new Content.Kept(new long[0], new long[0]);
@@ -242,6 +248,7 @@ public final class Image {
         case Content.Inheritors content -> lineages.addAll(content.lineages());
         case Content.Vacated content -> vacated.addAll(content.origins());
         case Content.Former content -> former.addAll(content.lineages());
+        case Content.LostKeys content -> lostKeys.addAll(content.keys());
         case Content.Kept content -> kept = content;
         case Content.LostAddresses content -> lostAddresses.addAll(content.addresses());
         case Content.RetiredEra content -> era = content;
@@ -256,7 +263,10 @@ public final class Image {
 
     View done() {
       Marks marks = Marks.of(head.horizon(), standings, Fingerprints.ofBuckets(credentials));
-      Estate estate = editor.done().with(Lineages.of(lineages, vacated, former));
+      Estate estate =
+          editor
+              .done()
+              .with(Lineages.of(lineages, vacated, former).with(FormerKeys.NONE.with(lostKeys)));
       return new View(
           index,
           level,

@@ -301,6 +301,11 @@ public record View(
               Lineages.after(estate, next, editor.editedDevices(), index + 1, level)
                   .resealed(editor.reseals()));
     }
+    if (Feature.KEYS_OF_FORMER_ADDRESSES.isOnAt(level)) {
+      next =
+          next.with(
+              next.lineages().with(estate.lineages().keys().after(estate, next, editor.reseals())));
+    }
     if (!Feature.FINAL_REMOVALS.isOnAt(level)) {
       return step(next, revocations(editor.ended().stream()), stillStaged);
     }

@@ -2,7 +2,6 @@ package latchkey.model;
 
 import java.util.List;
 import java.util.Optional;
-import latchkey.wire.Bytes;
 import latchkey.wire.Since;
 import org.jspecify.annotations.Nullable;
 
@@ -39,18 +38,8 @@ public record Lineage(
    *
    * @param boxes those of a network's boxes that are inherited
    * @param leftAt the index from which the boxes were no longer that record's
-   * @param sealedSecrets those that the record had then. Only {@link Lineages#vacated} has them
    */
-  public record Origin(
-      Lineage from, Prefix boxes, long leftAt, @Since(6) List<Bytes> sealedSecrets) {
-    public Origin(Lineage from, Prefix boxes, long leftAt) {
-      this(from, boxes, leftAt, List.of());
-    }
-
-    Origin withSecrets(List<Bytes> sealed) {
-      return new Origin(from, boxes, leftAt, sealed);
-    }
-  }
+  public record Origin(Lineage from, Prefix boxes, long leftAt) {}
 
   /** Of a record that inherits nothing. */
   public static Lineage first(Place place) {

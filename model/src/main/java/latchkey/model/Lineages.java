@@ -9,14 +9,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import latchkey.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +27,10 @@ import org.jspecify.annotations.Nullable;
 public record Lineages(
     Table<String, Lineage> byName,
     Table<Prefix, Lineage.Origin> vacated,
-    Table<String, Lineage> former) {
-  public static final Lineages NONE = new Lineages(Table.empty(), Table.empty(), Table.empty());
+    Table<String, Lineage> former,
+    FormerKeys keys) {
+  public static final Lineages NONE =
+      new Lineages(Table.empty(), Table.empty(), Table.empty(), FormerKeys.NONE);
 
   public static Lineages of(
       Collection<Lineage> lineages,
@@ -43,7 +42,11 @@ public record Lineages(
     vacated.forEach(origin -> byAddress.put(origin.from().place().prefix(), origin));
     var byGeneration = NONE.former.edit();
     former.forEach(lineage -> byGeneration.put(lineage.id(), lineage));
-    return new Lineages(byName.done(), byAddress.done(), byGeneration.done());
+    return new Lineages(byName.done(), byAddress.done(), byGeneration.done(), FormerKeys.NONE);
+  }
+
+  public Lineages with(FormerKeys others) {
+    return others.equals(keys) ? this : new Lineages(byName, vacated, former, others);
   }
 
   /** Null for a record that inherits nothing, as most do. */
@@ -134,29 +137,8 @@ public record Lineages(
         : lineage == null ? null : lineage.removed().orElse(null);
   }
 
-  /** The secrets of each record that has left this address, or a network around it. */
-  public List<Bytes> formerSecretsAt(Prefix address) {
-    return IntStream.rangeClosed(0, address.length())
-        .mapToObj(length -> vacated.get(address.shortenedTo(length)))
-        .filter(Objects::nonNull)
-        .flatMap(left -> left.sealedSecrets().stream())
-        .toList();
-  }
-
-  /** With the secrets of removed records and former addresses sealed anew. */
+  /** With the secrets of removed records sealed anew. */
   public Lineages resealed(List<Edit.ResealDevice> reseals) {
-    if (reseals.isEmpty()) {
-      return this;
-    }
-    var anew = new HashMap<List<Bytes>, List<Bytes>>();
-    reseals.forEach(reseal -> anew.put(reseal.from(), reseal.to()));
-    var left = vacated.edit();
-    for (Lineage.Origin origin : vacated.values().toList()) {
-      List<Bytes> sealed = anew.get(origin.sealedSecrets());
-      if (sealed != null) {
-        left.put(origin.boxes(), origin.withSecrets(sealed));
-      }
-    }
     var edited = byName.edit();
     for (Edit.ResealDevice reseal : reseals) {
       Lineage old = of(reseal.name());
@@ -167,7 +149,7 @@ public record Lineages(
             .ifPresent(it -> edited.put(reseal.name(), it));
       }
     }
-    return new Lineages(edited.done(), left.done(), former);
+    return reseals.isEmpty() ? this : new Lineages(edited.done(), vacated, former, keys);
   }
 
   /** Where the record was before it came to its address, or null if it has had no other. */
@@ -235,7 +217,7 @@ public record Lineages(
                     it.place().name(),
                     new Lineage(
                         it.place(), it.generation(), it.incarnation(), false, it.origins())));
-    return new Lineages(corrected.done(), vacated, former);
+    return new Lineages(corrected.done(), vacated, former, keys);
   }
 
   /** After the change at this index has raised the feature level to this one. */

@@ -68,10 +68,11 @@ public record Resealing(List<Edit> edits, int unchanged) {
     return Stream.concat(
             lineages.byName().values().flatMap(it -> it.removed().stream()).map(Secrets::of),
             lineages
-                .vacated()
+                .keys()
+                .byAddress()
                 .values()
-                .map(it -> new Secrets(it.from().place().name(), it.sealedSecrets())))
-        .filter(it -> !it.sealed().isEmpty() && it.openWith(keyring));
+                .map(it -> new Secrets(it.device(), it.sealedSecrets())))
+        .filter(it -> it.openWith(keyring));
   }
 
   private static Bytes again(Keyring keyring, Purpose purpose, Bytes sealed, String owner) {

@@ -35,7 +35,6 @@ final class Succession {
   private final long index;
   private final boolean byBox;
   private final boolean keepsRemoved;
-  private final boolean keepsKeys;
   private final boolean knowsItsBox;
   private final Table<String, Lineage>.Editor byName;
   private final Table<String, Lineage>.Editor replaced;
@@ -54,7 +53,6 @@ final class Succession {
   Succession(Estate before, Estate after, long index, int level) {
     byBox = Feature.HAND_OVER_BY_BOX.isOnAt(level);
     keepsRemoved = Feature.WHOLE_LISTINGS.isOnAt(level);
-    keepsKeys = Feature.KEYS_OF_FORMER_ADDRESSES.isOnAt(level);
     knowsItsBox = Feature.SHELLS_IN_DOUBT.isOnAt(level);
     replaced = before.lineages().former().edit();
     this.before = before;
@@ -87,7 +85,7 @@ final class Succession {
     names.addAll(taken.keySet());
     names.forEach(this::succeed);
     taken.values().forEach(origins -> origins.forEach(this::noteSuccession));
-    return new Lineages(byName.done(), vacated.done(), replaced.done());
+    return new Lineages(byName.done(), vacated.done(), replaced.done(), before.lineages().keys());
   }
 
   /** Parts the lines of each record that took them to a new address from the old address's. */
@@ -101,7 +99,7 @@ final class Succession {
         .map(left -> left.place().name())
         .distinct()
         .forEach(name -> begin(name, lineageBefore(requireNonNull(placeIn(before, name))), false));
-    return new Lineages(byName.done(), vacated.done(), replaced.done());
+    return new Lineages(byName.done(), vacated.done(), replaced.done(), before.lineages().keys());
   }
 
   static boolean hasMoved(@Nullable Device old, @Nullable Device now) {
@@ -131,11 +129,7 @@ final class Succession {
       if (!addressesIn(after, name).contains(address)) {
         Lineage old = lineageBefore(requireNonNull(placeIn(before, name)));
         Origin origin = leaving(old.at(address), address);
-        vacated.put(
-            address,
-            keepsKeys
-                ? origin.withSecrets(requireNonNull(before.devices().get(name)).sealedSecrets())
-                : origin);
+        vacated.put(address, origin);
         justVacated.add(origin);
         take(after.deviceAt(address), origin);
       }
@@ -182,7 +176,7 @@ final class Succession {
     if (heir != null
         && !hasKeptItsBox(heir, origin)
         && (!isInheritedByName(heir.name(), origin.from()) || becomesABox(heir, origin))) {
-      taken.computeIfAbsent(heir.name(), _ -> new ArrayList<>()).add(origin.withSecrets(List.of()));
+      taken.computeIfAbsent(heir.name(), _ -> new ArrayList<>()).add(origin);
     }
   }
 

@@ -48,8 +48,27 @@ class RemovedResealTest {
     Keyring both = Keyring.parse(fresh.format() + old.format());
     mirror.step(new Delta.Edited(Resealing.of(mirror.view().estate(), both).edits()));
 
-    assertThat(mirror.view().estate().lineages().formerSecretsAt(Prefix.parse("192.0.2.1")))
+    assertThat(mirror.view().estate().lineages().keys().at(Prefix.parse("192.0.2.1")))
         .containsExactly(fresh.seal(Purpose.DEVICE_SECRET, new byte[16]));
+  }
+
+  @Test
+  void anAddressKeepsEachSecretThatItLosesAndAResealLosesNone() {
+    Keyring old = Keyring.generate(new Random(1));
+    Keyring both = Keyring.parse(Keyring.generate(new Random(2)).format() + old.format());
+    Prefix address = Prefix.parse("192.0.2.1");
+    var mirror = new Mirror();
+    mirror.step(new Delta.Raised(Level.NEWEST));
+    mirror.step(new Delta.Edited(List.of(new Edit.PutDevice(boxAt("192.0.2.1", old, 16, 0)))));
+    mirror.step(new Delta.Edited(Resealing.of(mirror.view().estate(), both).edits()));
+    assertThat(mirror.view().estate().lineages().keys().at(address)).isEmpty();
+
+    mirror.step(new Delta.Edited(List.of(new Edit.PutDevice(boxAt("192.0.2.1", both, 20, 0)))));
+    mirror.step(new Delta.Edited(List.of(new Edit.RemoveDevice("box"))));
+
+    assertThat(mirror.view().estate().lineages().keys().at(address))
+        .map(it -> both.open(Purpose.DEVICE_SECRET, it).orElseThrow().length)
+        .containsExactly(20, 16);
   }
 
   private static Device boxAt(String address, Keyring keyring, int keyBytes, int disconnectPort) {

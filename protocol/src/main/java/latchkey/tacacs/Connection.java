@@ -48,7 +48,7 @@ public final class Connection {
     this.address = sender;
     this.clients = clients;
     this.transport = transport;
-    this.exchanges = new Exchanges(transport, this::formerKeys, this::closeIfFinished);
+    this.exchanges = new Exchanges(transport, this::keysAfterAMiss, this::closeIfFinished);
     this.deadlineMs = transport.monotonicMs() + PACKET_MS;
   }
 
@@ -145,7 +145,7 @@ public final class Connection {
       lastClient = clients.at(address);
     }
     Client client = lastClient;
-    if (client == null && formerKeys().isEmpty()) {
+    if (client == null && clients.formerKeysAt(address).isEmpty()) {
       throw new MalformedPacketException(NO_DEVICE);
     }
     if (!header.fromClient() || header.sequence() == LAST_SEQUENCE) {
@@ -163,7 +163,6 @@ public final class Connection {
       if (!exchanges.refuseUnderAFormerKey(packet)) {
         throw new MalformedPacketException(NO_DEVICE);
       }
-      clients.complain(address, NO_DEVICE);
     } else if (header.sequence() != 1) {
       exchanges.resume(packet, client);
     } else if (first || phase == Phase.SHARED) {
@@ -173,8 +172,12 @@ public final class Connection {
     }
   }
 
-  private List<byte[]> formerKeys() {
-    return clients.formerKeysAt(address);
+  private List<byte[]> keysAfterAMiss() {
+    List<byte[]> former = clients.formerKeysAt(address);
+    if (!former.isEmpty()) {
+      clients.complain(address, lastClient == null ? NO_DEVICE : "wrong key: perhaps a former one");
+    }
+    return former;
   }
 
   private void closeIfFinished() {

@@ -135,7 +135,7 @@ abstract sealed class Inventory<D extends KnownDevice> {
   }
 
   public List<byte[]> formerKeysAt(InetAddress address) {
-    return broker.view().estate().lineages().formerSecretsAt(Prefix.of(address)).stream()
+    return broker.view().estate().lineages().keys().at(Prefix.of(address)).stream()
         .flatMap(it -> broker.keyring().open(Keyring.Purpose.DEVICE_SECRET, it).stream())
         .toList();
   }
