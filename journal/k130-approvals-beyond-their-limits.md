@@ -11,7 +11,9 @@
 
 A model tester of the upgrade then found that an approval from before level 6 stayed unbound. The commit now dates each from its end and its length.
 
-Shortening running approvals by an edit was considered. The estate's editor has no time, and notices apply edits by another path, so the limit is applied where a grant is read.
+Shortening running approvals by an edit was considered. The estate's editor has no time, and notices apply edits by another path, so the limit was at first applied only where a grant is read. That was wrong: a model tester of the fixes widened the grant again, and the approval came back. The shortened end is now stored too.
+
+The same tester renamed a help desk, which then approved its own invitee. A removed help desk is now remembered by its id and identity.
 
 `device_groups: []` beside `all_device_groups` still means no further limit, because every export of 0.5.0 writes it so.
 

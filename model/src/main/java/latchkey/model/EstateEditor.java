@@ -199,8 +199,12 @@ public final class EstateEditor {
             name ->
                 Optional.ofNullable(accounts.get(name))
                     .flatMap(Account::enrolment)
-                    .ifPresent(
-                        it -> enrol(name, it.invitedBy(it.inviter().map(Inviter::removed)))));
+                    .ifPresent(it -> enrol(name, it.invitedBy(it.inviter().map(this::disowned)))));
+  }
+
+  private Inviter disowned(Inviter desk) {
+    Account old = before.accounts().get(desk.name());
+    return old == null ? desk : desk.removedAs(old.principal());
   }
 
   private void checkUpstreamsOf(Table<String, Device> all) {
@@ -247,6 +251,9 @@ public final class EstateEditor {
     var grants = new TreeMap<>(old);
     editedGrants.forEach((name, grant) -> grants.compute(name, (_, _) -> grant.orElse(null)));
     Requests.tidy(grants, gone);
+    if (Feature.CHECKED_REQUESTS.isOnAt(level)) {
+      grants.replaceAll((_, it) -> Requests.withinItsRule(it, grants));
+    }
     return grants;
   }
 

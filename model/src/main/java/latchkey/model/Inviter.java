@@ -7,22 +7,33 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import latchkey.wire.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A help desk that made an invitation, and so may have chosen its engineer's password.
  *
  * @param groups those whose access it was trusted with at the time
+ * @param keys once it is removed, what {@link FormerNames#keysOf tells it} under another name
  */
-public record Inviter(String name, List<String> groups) {
+public record Inviter(String name, List<String> groups, @Since(6) List<String> keys) {
+  public Inviter(String name, List<String> groups) {
+    this(name, groups, List.of());
+  }
+
   static Inviter of(Principal desk) {
     return new Inviter(
         desk.name(), Stream.concat(desk.groups().stream(), desk.inviteGroups().stream()).toList());
   }
 
   /** Under a name that no principal can have. */
-  Inviter removed() {
-    return new Inviter("the former " + name, groups);
+  Inviter removedAs(Principal desk) {
+    return new Inviter("the former " + name, groups, FormerNames.keysOf(desk.synced(), desk.sso()));
+  }
+
+  boolean is(Principal person) {
+    return name.equals(person.name())
+        || FormerNames.keysOf(person.synced(), person.sso()).stream().anyMatch(keys::contains);
   }
 
   boolean reaches(Grant grant) {

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import latchkey.model.AccessRequest.State;
+import latchkey.wire.Feature;
 
 /**
  * What one principal may ask for, approve and deny. A request is kept as a grant, which gives
@@ -183,7 +184,7 @@ public record Requests(Estate estate, Principal caller) {
     if (approved.isEmpty()) {
       return estate;
     }
-    var editor = new EstateEditor(estate);
+    var editor = new EstateEditor(estate, Feature.CHECKED_REQUESTS.level());
     for (Grant it : approved) {
       AccessRequest old = of(it);
       long untilMs = it.conditions().untilMs();
@@ -198,6 +199,17 @@ public record Requests(Estate estate, Principal caller) {
       editor.apply(new Edit.PutGrant(decided(it, State.APPROVED, old.decidedBy(), atMs, untilMs)));
     }
     return editor.done();
+  }
+
+  /** An approval keeps a shortened end, so that widening its rule again revives nothing. */
+  static Grant withinItsRule(Grant grant, Map<String, Grant> grants) {
+    if (grant.request().isEmpty() || grant.lacksApproval()) {
+      return grant;
+    }
+    long untilMs = untilMs(grant, grants);
+    return untilMs == grant.conditions().untilMs()
+        ? grant
+        : decided(grant, State.APPROVED, of(grant).decidedBy(), of(grant).approvedAtMs(), untilMs);
   }
 
   /** Whoever next takes the name of one who has gone must inherit nothing. */
@@ -240,10 +252,7 @@ public record Requests(Estate estate, Principal caller) {
   /** Whoever invited its author may be its author. */
   public boolean mayApprove(Grant asked) {
     return isAnApprover(asked)
-        && authorOf(asked)
-            .flatMap(Account::inviter)
-            .filter(it -> it.name().equals(caller.name()))
-            .isEmpty();
+        && authorOf(asked).flatMap(Account::inviter).filter(it -> it.is(caller)).isEmpty();
   }
 
   private boolean isAnApprover(Grant asked) {

@@ -208,6 +208,8 @@ class ChangeWindowsTest {
         .isLessThan(estate.policy().periodOf(NOW + 5000));
     assertThat(as("ann").visible().map(it -> as("ann").stateOf(it, NOW + 5000)))
         .containsOnly("expired");
+    offer("bob");
+    assertThat(has("ann", "d1", NOW + 5000)).as("once it is long again").isFalse();
   }
 
   @Test
@@ -279,6 +281,27 @@ class ChangeWindowsTest {
 
     assertThat(Stream.of(5006, 5007).map(ms -> has("ann", "d1", NOW + ms)))
         .containsExactly(true, false);
+  }
+
+  @Test
+  void norDoesAHelpDeskApproveThemUnderANewName() {
+    var sso = Optional.of(new SsoIdentity("https://sso", "7"));
+    var enrolment =
+        new Enrolment(
+            Passwords.DECOY,
+            new Bytes(new byte[1]),
+            1,
+            Optional.of(new Inviter("eve", List.of("noc"))));
+    edit(
+        new Edit.PutPrincipal(principal("eve").with(NONE, sso, Optional.empty())),
+        new Edit.PutEnrolment("ann", enrolment));
+    edit(
+        new Edit.RemovePrincipal("eve"),
+        new Edit.PutPrincipal(principal("bob").with(NONE, sso, Optional.empty())));
+    offer("bob");
+    put(ask("q", NOW));
+
+    assertThatThrownBy(() -> as("bob").approve("q", NOW)).hasMessageContaining("You invited");
   }
 
   private static Edit desk(String name) {
