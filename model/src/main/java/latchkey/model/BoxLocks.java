@@ -2,6 +2,7 @@ package latchkey.model;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import latchkey.wire.Feature;
 
@@ -62,7 +63,8 @@ public final class BoxLocks {
       Subject heir = Subject.device(it.heir().name());
       Marks.Standing old = table.get(heir.id());
       List<Marks.Lock> all =
-          Stream.concat(Stream.ofNullable(old).flatMap(Marks.Standing::locks), locksOf(it))
+          Stream.concat(
+                  Optional.ofNullable(old).stream().flatMap(Marks.Standing::locks), locksOf(it))
               .map(lock -> new Marks.Lock(heir, lock.index()))
               .distinct()
               .sorted(Comparator.comparingLong(Marks.Lock::index))
@@ -102,7 +104,7 @@ public final class BoxLocks {
   }
 
   private Stream<Marks.Lock> locksOf(AddressChange.Passing it) {
-    return Stream.ofNullable(marks.standings().get(Subject.device(it.giver()).id()))
+    return Optional.ofNullable(marks.standings().get(Subject.device(it.giver()).id())).stream()
         .flatMap(Marks.Standing::locks)
         .filter(lock -> lock.index() < it.leftAt() || before.devices().get(it.giver()) == null);
   }
