@@ -1149,7 +1149,7 @@ components:
         records: {type: array, description: In order of name., items: {type: object}}
         next: {type: string, description: Present if there are more.}
         index: {type: integer, description: The mark index of the server that answers.}
-        state: {type: string, enum: [current, cut, unsure, stale], description: "Unless it is current, later changes may be missing."}
+        state: {type: string, enum: [current, behind, cut, unsure, stale], description: "Unless it is current, later changes may be missing. A server that is behind enforces changes that it is still fetching."}
         snapshot: {type: string, description: Present if one was asked for.}
         total: {type: integer, description: "On the first page of access, the rows of all its pages."}
         missing: {type: string, description: "For people. Present if the page lacks the locks for wrong codes, which need a directory majority and feature level 3."}

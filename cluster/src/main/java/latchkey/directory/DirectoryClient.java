@@ -3,6 +3,7 @@ package latchkey.directory;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,7 @@ import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
+import latchkey.runtime.Loop;
 import latchkey.wire.Feature;
 
 /** How witnesses and servers ask the directory. Call it on the loop. */
@@ -37,6 +39,7 @@ public final class DirectoryClient {
   /** Outlasts an election. */
   private static final long MAJORITY_TIMEOUT_MS = 3000;
 
+  private static final long ROLL_CALL_MS = 900;
   private static final long DECISION_TIMEOUT_MS = 5000;
   private static final long DENIALS_TIMEOUT_MS = 30_000;
   private static final long ANSWER_TIMEOUT_MS = 1500;
@@ -47,6 +50,7 @@ public final class DirectoryClient {
 
   private final GroupClient<DirectoryRequest> group;
   private final PageCalls<DirectoryRequest> pages;
+  private final Loop loop;
   private final CommittedLevel level;
   private final String nearMember;
 
@@ -54,6 +58,7 @@ public final class DirectoryClient {
     List<String> members = around.layout().directoryMembers();
     group = new GroupClient<>(around, members, DirectoryRequest.CODEC, Refusal.UNKNOWN_OUTCOME);
     pages = new PageCalls<>(group);
+    loop = around.loop();
     level = around.level();
     nearMember = Layout.directoryMember(around.self().region());
   }
@@ -123,7 +128,7 @@ public final class DirectoryClient {
    * cut it fails with {@link Refusal#NO_MAJORITY} without having left (P8).
    */
   public CompletableFuture<Majority> checkMajority() {
-    return read(new DirectoryRequest.CheckMajority(), Majority.class);
+    return acrossAnElection(new DirectoryRequest.CheckMajority());
   }
 
   /**
@@ -144,9 +149,35 @@ public final class DirectoryClient {
    * the newest index. An answer from another region shows by itself that this one is not cut off.
    */
   public CompletableFuture<Majority> checkReach() {
-    return Feature.SHORT_WAY_TO_THE_LEADER.isOnAt(level.get())
-        ? read(new DirectoryRequest.CheckReach(), Majority.class)
-        : checkMajority();
+    DirectoryRequest request =
+        Feature.SHORT_WAY_TO_THE_LEADER.isOnAt(level.get())
+            ? new DirectoryRequest.CheckReach()
+            : new DirectoryRequest.CheckMajority();
+    return acrossAnElection(request);
+  }
+
+  /** Between far regions an election outlasts one wait. Members that answer show it is no cut. */
+  private CompletableFuture<Majority> acrossAnElection(DirectoryRequest request) {
+    var answering = new HashSet<String>();
+    Loop.Timer roll =
+        loop.schedule(
+            MAJORITY_TIMEOUT_MS - ROLL_CALL_MS,
+            () ->
+                members()
+                    .forEach(
+                        member ->
+                            describe(member)
+                                .thenAccept(
+                                    status -> {
+                                      if (status.waitingFor().isEmpty()) {
+                                        answering.add(member);
+                                      }
+                                    })));
+    return read(request, Majority.class)
+        .whenComplete((_, _) -> roll.cancel())
+        .exceptionallyCompose(
+            failure ->
+                answering.size() >= 2 ? read(request, Majority.class) : failedFuture(failure));
   }
 
   /** As {@link #propose}, for a change. It is saved once two members have applied it. */

@@ -41,6 +41,7 @@ final class StandIns {
     final long beganAtMs;
     volatile long wantedAtMs;
     volatile boolean surelySilent;
+    long mayWaitAtMs = Long.MIN_VALUE;
 
     Watch(long nowMs) {
       beganAtMs = nowMs;
@@ -62,9 +63,9 @@ final class StandIns {
   }
 
   /**
-   * Empty if the mint is for the device's home to decide. One that allows no stand-in is refused at
-   * once if that has long been silent, so that its client can try the home's own servers. A drain's
-   * step that does not end counts as a home that does not answer.
+   * Empty if the mint is for the device's home to decide. One that allows no stand-in is refused
+   * within a probe's time if that has long been silent, so that its client can try the home's own
+   * servers. A drain's step that does not end counts as a home that does not answer.
    */
   CompletableFuture<Optional<StandIn>> choose(SignIn by, String name, boolean mayStandIn) {
     Device device =
@@ -124,9 +125,22 @@ final class StandIns {
     Watch watch = watches.get(home);
     if (watch != null && watch.surelySilent) {
       watch.wantedAtMs = core.loop.monotonicMs();
-      throw new Refused(Refusal.NO_STORE);
+      return core.loop.call(() -> ifItIsBack(home, watch));
     }
     return completedFuture(Optional.empty());
+  }
+
+  /** The probe that is out may have left before a heal. Only a few mints wait at a time. */
+  private CompletableFuture<Optional<StandIn>> ifItIsBack(Layout.Shard home, Watch watch) {
+    if (core.loop.monotonicMs() < watch.mayWaitAtMs) {
+      throw new Refused(Refusal.NO_STORE);
+    }
+    watch.mayWaitAtMs = core.loop.monotonicMs() + BETWEEN_PROBES_MS;
+    return ask(home).thenApply(_ -> Optional.empty());
+  }
+
+  private CompletableFuture<?> ask(Layout.Shard home) {
+    return core.shard(home).confirmLines(core.mirror.index(), List.of(), List.of(), PROBE_MS);
   }
 
   /**
@@ -164,8 +178,7 @@ final class StandIns {
   }
 
   private void probe(Layout.Shard home, Watch watch) {
-    core.shard(home)
-        .confirmLines(core.mirror.index(), List.of(), List.of(), PROBE_MS)
+    ask(home)
         .whenComplete(
             (_, failure) -> {
               long nowMs = core.loop.monotonicMs();

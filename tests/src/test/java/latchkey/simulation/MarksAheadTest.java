@@ -15,6 +15,7 @@ import static latchkey.simulation.world.Population.GRANT;
 import static latchkey.simulation.world.Population.MONITOR;
 import static latchkey.simulation.world.Population.ROUTER;
 import static latchkey.simulation.world.Population.SWITCH;
+import static latchkey.simulation.world.Region.CENTRAL;
 import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,7 +39,9 @@ import latchkey.model.Role;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.server.Broker;
+import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Drainage;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
@@ -48,6 +51,7 @@ import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 import latchkey.store.LoginPage;
 import latchkey.store.LoginQuery;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** P6 and P10 while a healed region fetches bulk edits over a thin link. */
@@ -319,6 +323,60 @@ class MarksAheadTest {
     assertStillBehind();
   }
 
+  @Test
+  void marksGoAheadOfADrain() {
+    Shell revoked = west.logIn(BACKUP, ROUTER);
+    Shell good = west.logIn(MONITOR, ROUTER);
+    thinTheLink();
+    saveEdits(0);
+
+    new Drainage(east.server()).order(CENTRAL, EAST, false).awaitYes();
+    assertThat(east.server().view().drains().all()).isNotEmpty();
+    east.revoke(BACKUP);
+    world.runFor(ofSeconds(2));
+
+    assertThat(revoked.run(COMMAND)).isEqualTo(REVOKED);
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+    assertStillBehind();
+  }
+
+  @Test
+  void onlyTheBoxThatLeavesANetworkWaitsForItsEdit() {
+    Device ring = Population.network(WEST, Platform.IOS);
+    Box leaving = world.history().box(ring, 1);
+    var signIn = west.signIn(MONITOR);
+    Shell moved = west.open(west.connect(signIn, ring, leaving, "tty1"));
+    Shell kept = west.open(west.connect(signIn, ring, world.history().box(ring, 2), "tty1"));
+    Device own = Population.device("own", Prefix.of(leaving.address()), WEST, Platform.IOS);
+
+    healAfter(
+        () -> {
+          east.apply(new Edit.PutDevice(own));
+          east.lock(Subject.device(own.name()));
+        });
+
+    assertThat(kept.run(COMMAND)).isEqualTo(PERMITTED);
+    assertThat(moved.run(COMMAND)).isNotEqualTo(PERMITTED);
+    assertStillBehind();
+  }
+
+  @KnownIssue
+  @Test
+  void aRenamedDeviceNeedNotWaitForItsEdit() {
+    Shell shell = west.logIn(MONITOR, ROUTER);
+    Device renamed = Population.device("renamed", ROUTER.prefix(), WEST, Platform.IOS);
+
+    healAfter(() -> east.apply(new Edit.RemoveDevice(ROUTER.name()), new Edit.PutDevice(renamed)));
+
+    assertThat(shell.run(COMMAND)).isNotEqualTo(Outcome.NO_STORE);
+  }
+
+  private void thinTheLink() {
+    world.directory().get(WEST.number()).kill();
+    WEST.others()
+        .forEach(far -> world.network().setBulkRate(far.number(), WEST.number(), BYTES_PER_MS));
+  }
+
   private void takeAway() {
     east.lock(Subject.principal(BACKUP));
     east.revoke(Population.keyOf(DEPLOY).subject());
@@ -330,9 +388,7 @@ class MarksAheadTest {
     world.cutOff(WEST);
     saveEdits(0);
     behindTheEdits.run();
-    world.directory().get(WEST.number()).kill();
-    WEST.others()
-        .forEach(far -> world.network().setBulkRate(far.number(), WEST.number(), BYTES_PER_MS));
+    thinTheLink();
     world.heal();
     world.runFor(ofSeconds(10));
   }

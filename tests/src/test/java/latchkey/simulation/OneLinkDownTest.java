@@ -212,7 +212,6 @@ class OneLinkDownTest {
     assertThat(attempts).filteredOn(it -> !it.await().isYes()).isEmpty();
   }
 
-  @KnownIssue
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
   void aRevocationWaitsOutAnElectionBetweenFarRegions(long seed) {

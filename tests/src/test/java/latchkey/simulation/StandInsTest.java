@@ -108,10 +108,9 @@ class StandInsTest {
 
     long askedAtMs = world.scheduler().nowMs();
     assertThat(east.tryMint(signedIn, ROUTER)).isEqualTo(NO_STORE);
-    assertThat(world.scheduler().nowMs() - askedAtMs).isLessThan(100);
+    assertThat(world.scheduler().nowMs() - askedAtMs).isLessThan(1100);
 
     world.heal();
-    world.runFor(ofSeconds(5));
     assertThat(east.tryMint(signedIn, ROUTER)).isEqualTo(MINTED);
   }
 

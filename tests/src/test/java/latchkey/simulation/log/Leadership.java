@@ -33,12 +33,16 @@ final class Leadership {
       this.peer = peer;
     }
 
+    void heard() {
+      heardAtMs = member.process.monotonicMs();
+    }
+
     /** After a refusal, {@code index} is where the follower's log may still match. */
     void answered(boolean matched, long index) {
       if (!member.leads(term) || abandoned) {
         return;
       }
-      heardAtMs = member.process.monotonicMs();
+      heard();
       if (matched) {
         matchIndex = Math.max(matchIndex, index);
         if (index >= openingIndex) {

@@ -159,6 +159,17 @@ public final class RaftModel implements ReplicatedLog {
       return;
     }
     long reached = write(append);
+    // The real log answers a heartbeat without waiting for its disk.
+    if (process.machine().slowSyncMs() > 0
+        && process.machine().isWellConnected()
+        && sender.process.machine().isWellConnected()
+        && process
+            .machine()
+            .identity()
+            .region()
+            .equals(sender.process.machine().identity().region())) {
+      progress.heard();
+    }
     syncer.whenKept(
         () -> {
           if (term() == append.term()) {
