@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -181,6 +182,23 @@ class ConnectionTest {
     var older = heldBehindANewerPacket(2400, 100);
 
     assertDeniedAfter(150, older);
+  }
+
+  @KnownIssue
+  @Test
+  void norAfterALongerPauseWhenItMayBeJustUnderThreeSecondsOld() {
+    var older = heldBehindANewerPacket(4000, 100);
+
+    wire.pass(100);
+
+    assertThat(older).isDone();
+  }
+
+  @KnownIssue
+  @Test
+  void aServerWithAHundredthOfACpuDeniesInTime() {
+    device.seemsGood = true;
+    assertThat(deniedInBurstsAfterMs(99, 1)).isLessThanOrEqualTo(3000);
   }
 
   private CompletableFuture<AuthorizationReply> heldBehindANewerPacket(long pauseMs, long ageMs) {
