@@ -21,6 +21,11 @@ The report of locks that a restore brought back goes by lock too, and names the 
 
 The directory goes by what the witness sent, not by its own level, since a witness may have yet to hear of the commit.
 
+## What a tester of this fix found
+
+- The replay took an engineer with no group who was *handed* to a sync for a leaver, and dropped its password. A leaver must now have had the same id before.
+- The replay skipped revocations from before the first upstream. It now makes all of them. A witness still hands over retirements only if it knows of an upstream.
+
 ## Cost
 
 A subject can have two locks where it had one. A lost edit of an upstream locks all its devices. The first three fixes need level 6.

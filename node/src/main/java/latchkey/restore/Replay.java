@@ -88,7 +88,7 @@ public final class Replay {
 
   /**
    * The new era ends every credential, but for keys and for the passwords that an upstream checks.
-   * So other revocations do not matter.
+   * So of another revocation, only the names that it retires matter.
    */
   private void mark(LaterRecords.Change change) {
     var marks = new ArrayList<Mark>();
@@ -107,7 +107,7 @@ public final class Replay {
         marks.add(new Mark(Mark.Kind.LOCK, subject, 0));
       } else if (kind.equals("revoke") && subject.kind() == Subject.Kind.KEY) {
         marks.add(Mark.revoke(subject));
-      } else if (kind.equals("revoke") && !mirror.view().estate().upstreams().isEmpty()) {
+      } else if (kind.equals("revoke")) {
         marks.add(Mark.revoke(subject.owner()));
       } else if (kind.equals("unlock") && mirror.view().marks().lockOn(subject) != 0) {
         notes.add(subject.id() + " stays locked, though the audit log has an unlock.");

@@ -10,8 +10,10 @@ import latchkey.api.ChangesRequest;
 import latchkey.api.Json;
 import latchkey.api.RecordKind;
 import latchkey.feed.View;
+import latchkey.model.Account;
 import latchkey.model.Device;
 import latchkey.model.Edit;
+import latchkey.model.Estate;
 import latchkey.model.Keyring;
 import latchkey.model.Layout;
 import latchkey.model.Prefix;
@@ -71,9 +73,11 @@ public record RecordedEdits(Keyring keyring, Layout layout, String standInSecret
    * A sync puts an empty record in a leaver's place, which the log shows as one change. Only the
    * removal takes the leaver out of grants and requests.
    */
-  private static Stream<Edit> afterItsRemoval(Edit edit) {
+  private static Stream<Edit> afterItsRemoval(Edit edit, Estate before) {
     return edit instanceof Edit.PutPrincipal(Principal it)
-            && it.synced().isPresent()
+            && it.synced().filter(synced -> !synced.id().isEmpty()).isPresent()
+            && before.accounts().get(it.name()) instanceof Account old
+            && old.principal().synced().equals(it.synced())
             && it.groups().isEmpty()
             && it.sso().isEmpty()
         ? Stream.of(new Edit.RemovePrincipal(it.name()), edit)
@@ -102,7 +106,7 @@ public record RecordedEdits(Keyring keyring, Layout layout, String standInSecret
       var specs = new Specs(keyring, layout, 1, view.level());
       return new ChangePlan(
               Json.bind(request, ChangesRequest.class), view.estate(), specs, LocalDate.EPOCH)
-          .edits().stream().flatMap(RecordedEdits::afterItsRemoval).toList();
+          .edits().stream().flatMap(edit -> afterItsRemoval(edit, view.estate())).toList();
     } catch (Rejection | JacksonException e) {
       throw Refused.invalid(String.valueOf(e.getMessage()));
     }

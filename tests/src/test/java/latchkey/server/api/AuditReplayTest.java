@@ -262,8 +262,6 @@ class AuditReplayTest {
 
   @Test
   void aRevocationStillKeepsAnOldPasswordOut() {
-    apply(
-        "{'upstreams': [{'name': 'ise', 'servers': ['192.0.2.9'], 'secret': 'sixteen-characters'}]}");
     record("mark", "kind", "revoke", "subject", ALICE.id(), "index", "9");
 
     replay();
@@ -277,6 +275,15 @@ class AuditReplayTest {
     String empty = "{'name': 'alice', 'kind': 'engineer', 'synced': {'by': 'backup', 'id': '7'}}";
     var record =
         new RecordedEdits.Recorded(RecordKind.PRINCIPAL, "alice", empty.replace('\'', '"'));
+
+    List<Edit> handOver = planner.plan(List.of(record), restored.view());
+    assertThat(handOver).as("one who is only handed to a sync stays").hasSize(1);
+    Principal handed = ((Edit.PutPrincipal) handOver.getFirst()).principal();
+    restored.step(
+        new Delta.Edited(
+            List.of(
+                new Edit.PutPrincipal(
+                    handed.with(List.of("noc"), handed.sso(), handed.synced())))));
 
     assertThat(planner.plan(List.of(record), restored.view()))
         .hasSize(2)
