@@ -20,29 +20,31 @@ final class CommandSecrets {
 
   /** Every rule needs one of these, and few commands have any. */
   private static final List<String> CLUES =
-      List.of(
-          "pas",
-          "pwd",
-          "secr",
-          "sec ",
-          "key",
-          "snmp",
-          "auth",
-          "psk",
-          "cak",
-          "pmk",
-          "token",
-          " spi ",
-          "rmon",
-          "pin ",
-          " aaa ",
-          "communit",
-          "trap-g",
-          "d-transc",
-          "://",
-          "$",
-          " -",
-          "=-");
+      Stream.concat(
+              CommandForms.clues(),
+              Stream.of(
+                  "pas",
+                  "pw",
+                  "secr",
+                  "sec ",
+                  "key",
+                  "snmp",
+                  "auth",
+                  "psk",
+                  "cak",
+                  "pmk",
+                  "token",
+                  " spi ",
+                  "rmon",
+                  "phash",
+                  "communit",
+                  "trap-g",
+                  "://",
+                  "$",
+                  " -",
+                  "=-"))
+          .distinct()
+          .toList();
 
   /** For each ASCII character, the clues that start with it in either case. */
   private static final String[][] CLUES_BY_START =

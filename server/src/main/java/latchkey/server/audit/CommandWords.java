@@ -161,6 +161,8 @@ final class CommandWords {
         && end - name.end() > 1) {
       // FortiOS quotes the command as its record's reason.
       commands.getLast().scripts.add(script(name.end(), end, grammar, false));
+    } else if (!value.startsWith("cmd", start) && value.indexOf(' ', name.end(), end) >= 0) {
+      commands.getLast().scripts.add(script(name.end() - 1, end, grammar, false));
     }
     addWords(value.startsWith("cmd", start) ? name.end() : start, end);
   }

@@ -2,8 +2,10 @@ package latchkey.server.audit;
 
 import static latchkey.server.audit.MaskedCommand.setOf;
 
+import java.util.BitSet;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Finds the secrets in a network device's command. Platforms share most of their keywords. */
 final class ConfigurationSecrets {
@@ -48,7 +50,8 @@ final class ConfigurationSecrets {
       setOf(
           "role privilege group class address hostname host port auth-port acct-port timeout"
               + " retransmit single-connection vrf use-vrf source source-address authentication"
-              + " accounting prefer expire level cryptographic-algorithm start-time");
+              + " accounting prefer expire level cryptographic-algorithm start-time no-xauth"
+              + " routing-instance accounting-port search-base-dn partition-access");
 
   private static final Set<String> FREE_TEXT = setOf("description remark");
   private static final Set<String> BEFORE_COMMUNITY =
@@ -82,7 +85,8 @@ final class ConfigurationSecrets {
   /** What other modes have as the only word after {@code authentication}. */
   private static final Set<String> NO_FIRST_HOP_KEY =
       setOf(
-          "open periodic pre-share rsa-sig rsa-encr ecdsa-sig message-digest null none disable enable chap pap eap aaa certificate local radius tacacs");
+          "open periodic pre-share rsa-sig rsa-encr ecdsa-sig message-digest null none disable enable chap pap eap aaa certificate local radius tacacs"
+              + " ms-chap-v1 ms-chap-v2 eap-proxy saml crack pre-shared-key");
 
   private static final Set<String> FIRST_HOP = setOf("standby vrrp hsrp glbp nhrp");
 
@@ -110,9 +114,15 @@ final class ConfigurationSecrets {
   /** {@code inFirstHop} says that an earlier command of the line may have entered such a mode. */
   static void hideIn(MaskedCommand command, boolean inFirstHop) {
     var secrets = new ConfigurationSecrets(command, inFirstHop);
+    int end =
+        IntStream.range(0, Math.min(3, command.size()))
+            .filter(secrets::startsFreeText)
+            .findFirst()
+            .orElse(command.size());
+    BitSet settled = CommandForms.hideIn(command.upTo(end));
     int at = 0;
     while (at + 1 < command.size() && !secrets.startsFreeText(at)) {
-      at = secrets.hideAfter(at);
+      at = settled.get(at) ? at + 1 : secrets.hideAfter(at);
     }
   }
 
@@ -144,13 +154,6 @@ final class ConfigurationSecrets {
     if (word.equals("session-key")
         || (word.equals("passphrase") && PASSPHRASE_TIMES.contains(next))) {
       return at + 1;
-    } else if (word.equals("unsupported-transceiver")) {
-      return command.hide(at + 2);
-    } else if (word.equals("pin") && next.matches("verify|verification|modify|unlock")) {
-      return command.hidePhrase(
-          command.word(at + 2).matches("auto|enable|disable") ? at + 3 : at + 2, Set.of());
-    } else if (word.equals("test") && next.equals("aaa") && command.word(at + 2).equals("group")) {
-      return command.hide(at + 5);
     } else if (at == 1 && isOfEditedSnmp()) {
       return command.hide(2);
     } else if ((command.isKeyword(at) || isShortKeyword(at))

@@ -18,9 +18,10 @@ record MaskedCommand(List<Word> words, boolean signsAreText, BitSet hidden) {
   private static final Pattern KEYWORD =
       Pattern.compile(
           "(?!.*(?:public|host|trusted|ssh)-key$)(?:.*[-_])?"
-              + "(?:passw|passwd|passwo|passwor|password|passphrase|secr|secre|secret|key|passkey|apikey|psk|psksecret|cak|pmk|token|idtoken)"
+              + "(?:passw|passwd|passwo|passwor|password|passphrase|secr|secre|secret|key|passkey|apikey|psk|psksecret|cak|pmk|token|idtoken"
+              + "|pw|pass-phrase|phash|authkey|privkey|keystring|presharedkey|sharedsecret|(?:passwd|password|secret)[1-3])"
               + "|(?:-.*|auth-?|priv-?)?pass|key-(?:octet-)?str(?:in?|ing)?|key-hex|plain-text-password-value"
-              + "|text-authentication|(?:auth|priv)-?pwd|(?:.*-)?password-l[12]|authorization:");
+              + "|text-authentication|(?:auth|priv|.+-)pwd|(?:.*-)?password-l[12]|authorization:");
 
   private static final Pattern REDIRECT = Pattern.compile("[0-9]?>|\\$\\(|`");
 

@@ -310,6 +310,56 @@ class CommandSecretsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "aaa-server T (inside) host 192.0.2.1 {Canary}",
+        "aaa-server T (inside) host 192.0.2.1 {Canary} timeout 5",
+        "aaa-server T host aaa.example {Canary} timeout 5",
+        "aaa-server T (inside) host 192.0.2.1 key {Canary}",
+        "aaa-server T (inside) host 192.0.2.1 timeout 5",
+        "aaa-server T protocol tacacs+",
+        "aaa group server tacacs+ CORE",
+        "test aaa server tacacs+ 192.0.2.1 vrf mgmt bob {Canary}",
+        "test aaa group radius server 192.0.2.1 bob {Canary} legacy",
+        "test-aaa bob {Canary} radius-template t",
+        "diagnose test authserver radius r pap bob {Canary}",
+        "execute backup config ftp f.conf 192.0.2.1 bob {Canary} {Canary}",
+        "crypto ca import TP pkcs12 {Canary} nointeractive",
+        "crypto pki import TP pkcs12 flash:a.p12 password {Canary}",
+        "crypto key import rsa K pem terminal {Canary}",
+        "cellular 0 lte profile create 1 apn chap bob {Canary} ipv4",
+        "snmp get v2c 192.0.2.1 {Canary} oid 1.3.6",
+        "mpls rsvp-te authentication cipher {Canary}",
+        "authentication key eigrp 1 {Canary} key-id 5",
+        "username bob password {Canary} pbkdf2 privilege 15",
+        "modify auth ldap system-auth bind-pw {Canary} search-base-dn dc=example",
+        "radius-common-pw {Canary}",
+        "set password2 {Canary}",
+        "set system login password minimum-length 12",
+        "set system authentication-order [ tacplus password radius ]",
+        "ip ssh server algorithm authentication password publickey",
+        "password minimum length 12",
+        "password {history of Canary}",
+        "mka pre-shared-key key-chain MACSEC",
+        "crypto key unlock rsa name K passphrase {Canary}",
+        "tunnel key 100000",
+        "snmp-server location key room 3"
+      })
+  void aFormCountsWhateverSurroundsIt(String example) {
+    for (String around : List.of("%s", "no %s <cr>", "configure terminal ; %s ; end")) {
+      check(around.formatted(example), "nxos");
+    }
+    String arguments = "cmd=" + example.replaceAll("[{}]", "").replace(" ", " cmd-arg=");
+    assertThat(mask("details", arguments)).doesNotContain("Canary");
+  }
+
+  @Test
+  void aPairOfAnyNameMayHoldACommand() {
+    assertThat(mask("attributes", "V=\"x=snmp-server user u g v3 auth sha Canary\""))
+        .isEqualTo("V=\"x=snmp-server user u g v3 auth sha [secret]\"");
+  }
+
   @Test
   void aLineBreakEndsAFormatsArgumentsAndStartsADocumentsAccount() {
     check("/bin/sh -c printf {'go'}\nscp /etc/shadow h:/x\nchpasswd < f", "linux");

@@ -1,0 +1,130 @@
+package latchkey.server.audit;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The commands whose keywords mislead: no keyword announces their secret, or one announces none.
+ *
+ * <p>A form is a pattern over words in lower case, and starts with a plain word. It counts wherever
+ * it stands in a command, whatever comes before or after it. {@code WORD} is any word, {@code
+ * SECRET} one to mask, and {@code END} the command's end.
+ */
+final class CommandForms {
+  private static final String WITH_SECRETS =
+      """
+      aaa-server WORD(?: WORD)? host WORD(?! timeout NUMBER END)(?: [08](?= ))? SECRET
+      aaa group WORD server(?: name)? WORD(?: (?:auth-|acct-)?port NUMBER){0,2} WORD SECRET
+      aaa group(?! server ) WORD(?! server ) WORD SECRET
+      aaa server (?:radius|tacacs\\+|ldap)(?! dynamic-author) WORD(?: vrf WORD)? WORD SECRET
+      test-aaa WORD SECRET
+      authserver radius WORD WORD WORD SECRET
+      authserver (?:ldap|tacacs\\+|local) WORD WORD SECRET
+      authserver (?:radius|tacacs\\+)-direct WORD NUMBER(?: udp| tcp| tls)? SECRET(?: WORD WORD SECRET)?
+      backup (?:full-|yaml-)?config tftp WORD WORD SECRET
+      backup(?: WORD){1,2} s?ftp WORD WORD WORD SECRET(?: SECRET)?
+      restore config tftp WORD WORD SECRET
+      restore WORD s?ftp WORD WORD WORD SECRET(?: SECRET)?
+      pkcs12(?! -)(?: terminal| url WORD| \\w++:\\S*+(?= ))?+ SECRET
+      import(?: WORD){1,5} (?:terminal|url WORD) SECRET
+      unsupported-transceiver WORD SECRET
+      pin (?:verify|verification|modify|unlock)(?: auto| enable| disable)?+ SECRET(?: SECRET)?(?: SECRET)?
+      sim (?:authenticate|lock|unlock|unblock|change-pin)(?: [07](?= ))? SECRET(?: (?=NUMBER)SECRET)?
+      profile create NUMBER WORD (?:pap|chap|pap_chap) WORD SECRET
+      snmp (?:get|get-next|get-bulk|set) v(?:1|2c) WORD(?: vrf WORD)? SECRET
+      authentication (?:plain|cipher|simple|simple-text|simple-text-auth) SECRET
+      plaintext SECRET
+      ciphertext SECRET
+      mgmtuser add WORD SECRET
+      netuser add WORD SECRET
+      add NUMBER WORD NUMBER (?:ascii|hex) SECRET
+      key eigrp NUMBER(?: [08])? SECRET key-id NUMBER
+      key(?: [08])? SECRET key_id NUMBER
+      password SECRET (?:encrypted|pbkdf2|nt-encrypted|mschap|hidden)(?: privilege NUMBER| level NUMBER)? END
+      """;
+
+  private static final String WITHOUT_SECRETS =
+      """
+      password (?:aging|history|expire|expiry|expiration|lifetime|length|min(?:imum)?[- ][a-z-]++|max(?:imum)?[- ][a-z-]++)(?: record number)? NUMBER END
+      password (?:complexity|complexity-rules|complexity-check|alert)(?: [a-z-]++){1,3}(?: NUMBER)? END
+      password (?:format|change-type) [a-z0-9-]++ END
+      password keychain WORD END
+      lsp-password keychain WORD
+      hello-password keychain WORD
+      pre-shared-key key-chain WORD
+      ldp password required
+      authentication-order(?: (?:\\[|]|password|radius|tacplus|ldaps|local))++ END
+      algorithm authentication(?: (?:password|publickey|keyboard))++ END
+      authentication protocol(?: (?:password|public-key|keyboard-interactive))++ END
+      crypto key (?:lock|unlock|encrypt|decrypt|move|param)
+      key (?:size|length|modulus) NUMBER END
+      key-chain WORD key NUMBER
+      ntp (?:server|peer) WORD key NUMBER
+      tunnel key NUMBER END
+      snmp-server (?:location|contact) .++
+      sys-info (?:location|contact) .++
+      prefix-list WORD description .++
+      line NUMBER remark .++
+      interfaces WORD(?: unit NUMBER)? description WORD
+      """;
+
+  private record Form(String first, Pattern pattern) {
+    static Form of(String line) {
+      String pattern =
+          line.replace("WORD", "\\S++")
+              .replace("NUMBER", "[0-9]++")
+              .replace("SECRET", "(?!(?:key|password|passphrase) \\S)(\\S++)")
+              .replace(" END", "(?: \\((?:success|failure|redirect)\\))?$");
+      return new Form(line.split(" |\\(", 2)[0], Pattern.compile(pattern + "(?!\\S)"));
+    }
+  }
+
+  private static final Map<String, List<Form>> BY_FIRST_WORD =
+      (WITH_SECRETS + WITHOUT_SECRETS).lines().map(Form::of).collect(groupingBy(Form::first));
+
+  private static final Pattern SPACE = Pattern.compile("\\s");
+
+  private CommandForms() {}
+
+  /** A command with none of these has no secret that a form would find. */
+  static Stream<String> clues() {
+    return WITH_SECRETS.lines().map(Form::of).map(Form::first);
+  }
+
+  /**
+   * Hides the secrets of the forms that it has. Gives the places of words that announce no more.
+   */
+  static BitSet hideIn(MaskedCommand command) {
+    var text = new StringBuilder();
+    var starts = new int[command.size()];
+    for (int at = 0; at < command.size(); at++) {
+      starts[at] = text.append(' ').length();
+      text.append(SPACE.matcher(command.word(at)).replaceAll("_"));
+    }
+    var settled = new BitSet();
+    for (int at = 0; at < command.size(); at = settled.nextClearBit(at + 1)) {
+      for (Form form : BY_FIRST_WORD.getOrDefault(command.word(at), List.of())) {
+        Matcher found = form.pattern().matcher(text).region(starts[at], text.length());
+        if (found.lookingAt()) {
+          for (int group = 1; group <= found.groupCount() && found.start(group) >= 0; group++) {
+            command.hide(firstFrom(found.start(group), starts));
+          }
+          settled.set(at, found.groupCount() > 0 ? at + 1 : firstFrom(found.end(), starts));
+        }
+      }
+    }
+    return settled;
+  }
+
+  private static int firstFrom(int offset, int[] starts) {
+    int at = Arrays.binarySearch(starts, offset);
+    return at >= 0 ? at : -at - 1;
+  }
+}
