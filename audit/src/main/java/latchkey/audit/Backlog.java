@@ -134,14 +134,19 @@ public final class Backlog {
             loop);
   }
 
+  /** It asks a member with the first record that is wanted, since the lag is that one's age. */
   private CompletableFuture<Batch> fromMembers(Ranges unwanted) {
-    for (Member member : members.all) {
-      Ranges wanted = exportedOf(member.held()).minus(unwanted);
-      if (!wanted.isEmpty() && member.hasReminded && !member.isUnreadable()) {
-        return member.read(wanted);
-      }
-    }
-    return completedFuture(Batch.EMPTY);
+    List<Member> readable =
+        members.all.stream().filter(it -> it.hasReminded && !it.isUnreadable()).toList();
+    Ranges wanted =
+        Ranges.union(readable.stream().map(it -> exportedOf(it.held())).toList()).minus(unwanted);
+    return wanted.list().stream()
+        .limit(1)
+        .map(it -> Ranges.of(it.server(), it.run(), it.first(), it.first() + 1))
+        .flatMap(first -> readable.stream().filter(it -> it.held().overlaps(first)))
+        .findFirst()
+        .map(member -> member.read(member.held().within(wanted)))
+        .orElse(completedFuture(Batch.EMPTY));
   }
 
   /** A server exports its members' records too. They have no exporter, and very few records. */

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +75,9 @@ final class Catalogue {
 
   /** The first of those that holds any of these. */
   Optional<Volume> holding(Ranges wanted) {
-    return mayHold(wanted).stream().filter(it -> it.extent().ranges().overlaps(wanted)).findFirst();
+    return mayHold(wanted).stream()
+        .filter(it -> it.extent().ranges().overlaps(wanted))
+        .min(Comparator.comparingLong(it -> it.extent().oldestMs()));
   }
 
   synchronized @Nullable Volume named(String name) {

@@ -61,9 +61,21 @@ final class PageKeys {
   }
 
   void learn(Page page, byte[] lines) {
-    if (knows(page)) {
-      return;
+    if (!knows(page)) {
+      learn(page, hashesIn(lines));
     }
+  }
+
+  void learn(Page page, BitSet found) {
+    var hashes = new char[found.cardinality()];
+    for (int i = 0, hash = -1; i < hashes.length; i++) {
+      hash = found.nextSetBit(hash + 1);
+      hashes[i] = (char) hash;
+    }
+    keep(page, new Seen(page.length(), hashes));
+  }
+
+  static BitSet hashesIn(byte[] lines) {
     var found = new BitSet(Character.MAX_VALUE + 1);
     new KeyFinder() {
       @Override
@@ -71,12 +83,7 @@ final class PageKeys {
         found.set((char) KeyIndex.hash(kind, text, from, to, folds));
       }
     }.scan(new String(lines, ISO_8859_1));
-    var hashes = new char[found.cardinality()];
-    for (int i = 0, hash = -1; i < hashes.length; i++) {
-      hash = found.nextSetBit(hash + 1);
-      hashes[i] = (char) hash;
-    }
-    keep(page, new Seen(page.length(), hashes));
+    return found;
   }
 
   private synchronized @Nullable Seen seen(Page page) {

@@ -1,9 +1,14 @@
 package latchkey.audit.disk;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import latchkey.linux.DurableFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,6 +17,7 @@ import org.slf4j.LoggerFactory;
 final class Room {
   private static final Logger LOG = LoggerFactory.getLogger(Room.class);
   private static final String TRIAL = ".trial";
+  private static final long HUNG_NS = SECONDS.toNanos(4);
 
   /** Makes sure that the folder is there to be measured. */
   interface Opener {
@@ -23,13 +29,21 @@ final class Room {
   private final AtomicBoolean failing = new AtomicBoolean();
   private volatile boolean takesNoWrites;
 
-  Room(Path folder, Space.Gauge gauge) {
+  private final LongSupplier clockNs;
+
+  /** When each write began that has yet to end. */
+  private final Queue<Long> underWay = new ConcurrentLinkedQueue<>();
+
+  Room(Path folder, Space.Gauge gauge, LongSupplier clockNs) {
+    this.clockNs = clockNs;
     this.folder = folder;
     this.gauge = gauge;
   }
 
   <T> WriteQueue.Writer<T> guard(Opener opener, WriteQueue.Writer<T> writer) {
     return group -> {
+      Long beganNs = clockNs.getAsLong();
+      underWay.add(beganNs);
       try {
         opener.open();
         Space space = gauge.of(folder);
@@ -46,13 +60,16 @@ final class Room {
       } catch (IOException e) {
         report(e.toString());
         throw e;
+      } finally {
+        underWay.remove(beganNs);
       }
     };
   }
 
-  /** Whether a write has failed though there is room, and each trial since has too. */
+  /** Whether a write hangs, or has failed though there is room, and each trial since has too. */
   boolean takesNoWrites() {
-    return takesNoWrites;
+    Long oldestNs = underWay.peek();
+    return takesNoWrites || (oldestNs != null && clockNs.getAsLong() - oldestNs > HUNG_NS);
   }
 
   /** Senders avoid a disk that has failed, so only a trial shows whether it still does. */

@@ -87,7 +87,7 @@ public final class Shelf implements Holder, Closeable {
     catalogue = new Catalogue(folder);
     file = new RotatingFile(catalogue, maxFileBytes);
     this.maxFileBytes = maxFileBytes;
-    room = new Room(folder, gauge);
+    room = new Room(folder, gauge, System::nanoTime);
     appender = new Appender(catalogue, file, room, writer);
     journal = new Journal(folder);
     inflow = new Inflow(catalogue, room, journal, segmentWriters);

@@ -2,7 +2,6 @@ package latchkey.audit.disk;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -11,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -315,11 +315,11 @@ final class Volume {
         && closedBytes <= SMALL_BYTES
         && searches.incrementAndGet() >= SEARCHES_BEFORE_LEARNING
         && !keys.knows(WHOLE)) {
-      var lines = new ByteArrayOutputStream();
+      var found = new BitSet();
       for (Page page : file.with(List.of())) {
-        lines.write(file.read(page));
+        found.or(PageKeys.hashesIn(file.read(page)));
       }
-      keys.learn(WHOLE, lines.toByteArray());
+      keys.learn(WHOLE, found);
     }
   }
 

@@ -33,10 +33,23 @@ class CatalogueTest {
     assertThat(catalogue.holds(RECORDS)).isFalse();
   }
 
+  @Test
+  void theOldestRecordsAreReadFirstWhateverTheirFileIsCalled() {
+    grow("audit-file-abc.jsonl.zst", Ranges.of("server-1", "run", 5, 10), 2);
+    grow("audit-server-1-run-000000000001.jsonl.zst", Ranges.of("server-1", "run", 3, 5), 1);
+    grow("audit-server-1-run-000000000002.jsonl.zst", Ranges.of("server-1", "run", 1, 3), 0);
+
+    assertThat(catalogue.holding(RECORDS).orElseThrow().extent().oldestMs()).isZero();
+  }
+
   private void grow(String name, Ranges records) {
+    grow(name, records, 0);
+  }
+
+  private void grow(String name, Ranges records, long timeMs) {
     Volume segment = Volume.growing(catalogue.folder().resolve(name));
     catalogue.startGrowing(segment);
-    var page = new Page(0, 1, new Extent(records, 0, 0));
+    var page = new Page(0, 1, new Extent(records, timeMs, timeMs));
     segment.grew(new Piece(name, 0, new byte[1], List.of(page), Piece.Ending.BATCH));
   }
 }

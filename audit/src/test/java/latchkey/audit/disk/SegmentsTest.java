@@ -308,7 +308,7 @@ class SegmentsTest {
   void searchesSkipWhatEarlierOnesFoundToLackAKeyButNotWhatWasAddedSince() throws IOException {
     var catalogue = new Catalogue(dir);
     try (var writer = Executors.newSingleThreadExecutor()) {
-      var room = new Room(dir, _ -> new Space(900, 1000));
+      var room = new Room(dir, _ -> new Space(900, 1000), System::nanoTime);
       var inflow = new Inflow(catalogue, room, new Journal(dir), writer);
       Packer packer = new StreamPacker(NAME, 1 << 30, writer, _ -> {});
       inflow.append(packer.add(next(5)), false).join();

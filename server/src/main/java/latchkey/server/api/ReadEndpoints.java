@@ -295,7 +295,7 @@ final class ReadEndpoints implements AutoCloseable {
     return inTurn(
         reader,
         () -> {
-          Reply reply = page.get();
+          Reply reply = sayingIfBehind(reader, page);
           var given = new Parameters(call.query());
           List<String> filters =
               Stream.of("name", "group", "only", "principal", "device")
@@ -317,6 +317,22 @@ final class ReadEndpoints implements AutoCloseable {
                   call.source());
           return reply;
         });
+  }
+
+  /** A record that this server lacks may have been added elsewhere. */
+  private static Reply sayingIfBehind(Reader reader, Supplier<Reply> page) {
+    try {
+      return page.get();
+    } catch (Refused e) {
+      if (e.refusal() != Refusal.UNKNOWN_SUBJECT
+          || reader.state().equals(Standing.CURRENT.label())) {
+        throw e;
+      }
+      throw new Refused(
+          e.refusal(),
+          "%s This server is %s, so changes after index %d are missing."
+              .formatted(e.getMessage(), reader.state(), reader.view().index()));
+    }
   }
 
   private CompletableFuture<Reply> inTurn(Reader reader, Supplier<Reply> work) {

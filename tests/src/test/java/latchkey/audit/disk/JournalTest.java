@@ -52,7 +52,8 @@ class JournalTest {
   JournalTest(@TempDir Path dir) {
     this.dir = dir;
     journal = new Journal(dir);
-    inflow = new Inflow(new Catalogue(dir), new Room(dir, ROOMY), journal, writer);
+    inflow =
+        new Inflow(new Catalogue(dir), new Room(dir, ROOMY, System::nanoTime), journal, writer);
     inflow.shareSyncs();
   }
 

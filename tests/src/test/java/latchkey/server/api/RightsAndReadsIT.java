@@ -227,6 +227,7 @@ class RightsAndReadsIT {
       Launcher.run(dir, "lock", "--here", "job-9", "--region", "east", "--lab", dir.resolve("lab"));
       assertThat(run(0, "get", "principals", "--region", "east"))
           .containsPattern("(?s)job-7 +job +- +locked.*job-8 +job +- +ok.*job-9 +job +- +locked");
+      assertThat(run(1, "access", "newcomer", "--region", "east")).contains("is cut, so changes");
       assertThat(run(0, "whoami", "--region", "east")).contains("is cut, so changes after");
       assertThat(
               run(
