@@ -56,6 +56,12 @@ final class ExportCommand implements Callable<Integer> {
           pages.read(wanted.getFirst(), Map.of("snapshot", ListReply.NEW_SNAPSHOT), 1, _ -> true);
       for (String list : wanted) {
         var query = new HashMap<>(Map.of("snapshot", requireNonNull(first.snapshot())));
+        // Release 0.4.0 neither serves nor applies this list.
+        if (lists.isEmpty()
+            && list.equals(RecordKind.UPSTREAM.plural())
+            && !pages.hasAny(list, query)) {
+          continue;
+        }
         if (list.equals(RecordKind.PLATFORM.plural())) {
           // Applying a shipped one after an upgrade would put this release's version back.
           query.put("only", "own");

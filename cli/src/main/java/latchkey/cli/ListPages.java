@@ -1,10 +1,13 @@
 package latchkey.cli;
 
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import latchkey.api.ListReply;
 import latchkey.client.Client;
+import latchkey.client.ProblemException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads lists a page at a time, so that the longest takes no more memory than two pages. */
@@ -37,6 +40,18 @@ final class ListPages {
         return page;
       }
       page = Connection.await(next);
+    }
+  }
+
+  /** A server whose release lacks the list has none. */
+  boolean hasAny(String list, Map<String, String> query) {
+    try {
+      return !read(list, query, 1, _ -> true).records().isEmpty();
+    } catch (ProblemException e) {
+      if (e.problem().status() != HTTP_NOT_FOUND) {
+        throw e;
+      }
+      return false;
     }
   }
 

@@ -33,6 +33,8 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /** A cluster's certificate authority. No running process loads this class or needs its key. */
 public record Authority(CertifiedKey root) {
+  private static final String NAME = "Latchkey cluster ";
+
   /** Validity starts long ago, so that a clock that jumps back locks no process out. */
   private static final Instant VALID_FROM = Instant.EPOCH;
 
@@ -43,7 +45,7 @@ public record Authority(CertifiedKey root) {
   public static Authority create(String cluster) {
     try {
       KeyPair keys = newKeys();
-      X500Name name = name("Latchkey cluster " + cluster);
+      X500Name name = name(NAME + cluster);
       var draft =
           draft(name, name, keys)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
@@ -91,6 +93,11 @@ public record Authority(CertifiedKey root) {
     } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
       throw new IllegalStateException("cannot issue a certificate for " + subject, e);
     }
+  }
+
+  /** Whether its issuer has the name of some cluster's authority. That proves nothing. */
+  public static boolean isNamedBy(X509Certificate certificate) {
+    return certificate.getIssuerX500Principal().getName().startsWith("CN=" + NAME);
   }
 
   private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, KeyPair keys)

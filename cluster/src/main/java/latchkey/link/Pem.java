@@ -21,6 +21,9 @@ import java.util.regex.Pattern;
 public final class Pem {
   private static final String CERTIFICATE = "CERTIFICATE";
   private static final String PRIVATE_KEY = "PRIVATE KEY";
+  private static final Pattern WHOLE =
+      Pattern.compile("-----BEGIN ([^-]+)-----[^-]*-----END \\1-----");
+  private static final Pattern UNFINISHED = Pattern.compile("-----B|\n-{1,5}\\z");
 
   private Pem() {}
 
@@ -68,14 +71,18 @@ public final class Pem {
 
   private static List<byte[]> read(Path file, String label) throws IOException {
     String begin = "-----BEGIN " + label + "-----";
+    String text = Files.readString(file, ISO_8859_1);
     List<byte[]> sections =
         Pattern.compile(begin + "([^-]*)-----END " + label + "-----")
-            .matcher(Files.readString(file, ISO_8859_1))
+            .matcher(text)
             .results()
             .map(section -> Base64.getMimeDecoder().decode(section.group(1)))
             .toList();
     if (sections.isEmpty()) {
       throw new IOException(file + " has no complete " + begin + " section");
+    }
+    if (UNFINISHED.matcher(WHOLE.matcher(text).replaceAll("")).find()) {
+      throw new IOException(file + " is cut short inside a section");
     }
     return sections;
   }

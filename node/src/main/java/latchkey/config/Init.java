@@ -36,7 +36,8 @@ public final class Init {
     SecretFile.write(out.adminKey(), adminKey.text() + "\n");
     new Charter(cluster, topology.layout(), adminKey.stored()).write(out.charter());
     new ClusterKeys(out).create();
-    Issuer.write(topology, out, topology.processes().stream().map(Identity::id).toList(), out);
+    Issuer.write(
+        topology, out, topology.processes().stream().map(Identity::id).toList(), out, true);
     for (Topology.Member member : topology.members()) {
       String id = member.identity().id();
       RaftLog.format(out.dataDir(id), cluster, id);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import latchkey.link.Authority;
+import latchkey.link.CertifiedKey;
 import latchkey.link.Identity;
 import latchkey.linux.DurableFile;
 import latchkey.model.Keyring;
@@ -43,6 +44,17 @@ public final class Issuer {
   public static void write(
       Topology topology, ClusterFolder cluster, Collection<String> ids, ClusterFolder out)
       throws IOException {
+    write(topology, cluster, ids, out, false);
+  }
+
+  /** Unless the cluster {@code isNew}, a folder may be copied over an operator's own files. */
+  static void write(
+      Topology topology,
+      ClusterFolder cluster,
+      Collection<String> ids,
+      ClusterFolder out,
+      boolean isNew)
+      throws IOException {
     for (String id : ids) {
       if (topology.processes().stream().noneMatch(process -> process.id().equals(id))) {
         throw new IllegalArgumentException("the topology has no process " + id);
@@ -56,7 +68,7 @@ public final class Issuer {
     }
     for (Topology.Server server : topology.servers()) {
       if (ids.contains(server.identity().id())) {
-        issuer.writeServer(server);
+        issuer.writeServer(server, isNew);
       }
     }
   }
@@ -75,12 +87,17 @@ public final class Issuer {
     DurableFile.replace(out.config(id), Yaml.format(config));
   }
 
-  private void writeServer(Topology.Server server) throws IOException {
+  private void writeServer(Topology.Server server, boolean isNew) throws IOException {
     String id = server.identity().id();
     KeyFolder keys = writeLinkKeys(server.identity());
     List<String> hosts =
         Stream.concat(Stream.of(server.api().host()), server.names().stream()).toList();
-    keys.add(authority.issueForApi(id, hosts));
+    CertifiedKey api = authority.issueForApi(id, hosts);
+    if (isNew) {
+      keys.add(api);
+    } else {
+      keys.addRenewed(api);
+    }
     keys.add(keyring);
     Map<String, Object> config = ProcessConfig.document(topology, charter, server.identity());
     config.putAll(ServerConfig.document(server, topology.serverOptions()));

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.stream.Stream;
+import latchkey.link.Authority;
 import latchkey.link.CertifiedKey;
 import latchkey.link.Credentials;
 import latchkey.link.Identity;
@@ -23,6 +24,8 @@ public record KeyFolder(Path dir) {
   private static final String LINK_KEY = "link.key";
   private static final String API_CERTIFICATE = "api.pem";
   private static final String API_KEY = "api.key";
+  private static final String RENEWED_CERTIFICATE = "renewed-api.pem";
+  private static final String RENEWED_KEY = "renewed-api.key";
   private static final String KEYRING = "keyring";
 
   /** Fails unless the certificate is this process's own. */
@@ -48,11 +51,19 @@ public record KeyFolder(Path dir) {
   }
 
   public List<Path> apiFiles() {
-    return Stream.of(API_CERTIFICATE, API_KEY).map(dir::resolve).toList();
+    return Stream.of(API_CERTIFICATE, API_KEY, RENEWED_CERTIFICATE, RENEWED_KEY)
+        .map(dir::resolve)
+        .toList();
   }
 
+  /** A renewal stands in for the cluster's first certificate, but never for an operator's own. */
   public CertifiedKey api() throws IOException {
-    return CertifiedKey.read(dir.resolve(API_CERTIFICATE), dir.resolve(API_KEY));
+    Path first = dir.resolve(API_CERTIFICATE);
+    Path renewed = dir.resolve(RENEWED_CERTIFICATE);
+    return Files.exists(renewed)
+            && (Files.notExists(first) || Authority.isNamedBy(Pem.readCertificate(first)))
+        ? CertifiedKey.read(renewed, dir.resolve(RENEWED_KEY))
+        : CertifiedKey.read(first, dir.resolve(API_KEY));
   }
 
   /** Only servers have it, so a member's disk and keys together reveal no secret. */
@@ -77,6 +88,10 @@ public record KeyFolder(Path dir) {
 
   void add(CertifiedKey api) throws IOException {
     write(api, API_CERTIFICATE, API_KEY);
+  }
+
+  void addRenewed(CertifiedKey api) throws IOException {
+    write(api, RENEWED_CERTIFICATE, RENEWED_KEY);
   }
 
   void add(Keyring keyring) throws IOException {

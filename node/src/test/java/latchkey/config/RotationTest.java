@@ -8,9 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
+import javax.security.auth.x500.X500Principal;
 import latchkey.config.Rotation.Step;
+import latchkey.link.CertifiedKey;
 import latchkey.link.Pem;
 import latchkey.model.Keyring;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -70,6 +75,32 @@ class RotationTest {
         .isEqualTo(DirectoryConfig.read(cluster.config("west-directory")).firstAdminKey());
     assertThat(out.of("west-directory").toFile().list()).containsOnly("config.yaml", "keys");
     assertThat(out.dir().toFile().list()).containsOnly("west-directory");
+  }
+
+  @Test
+  void anIssuedFolderRenewsTheClustersApiCertificateButNotAnOperatorsOwn() throws Exception {
+    KeyFolder folder = keysIn(cluster);
+    CertifiedKey first = folder.api();
+    Issuer.write(topology, cluster, List.of(SERVER), cluster);
+    assertThat(folder.api().chain()).isNotEqualTo(first.chain());
+
+    var old = first.certificate();
+    var company = new X500Principal("CN=Company");
+    var own =
+        new JcaX509CertificateConverter()
+            .getCertificate(
+                new JcaX509v3CertificateBuilder(
+                        company,
+                        old.getSerialNumber(),
+                        old.getNotBefore(),
+                        old.getNotAfter(),
+                        company,
+                        old.getPublicKey())
+                    .build(new JcaContentSignerBuilder(old.getSigAlgName()).build(first.key())));
+    folder.add(new CertifiedKey(own, first.key()));
+    Issuer.write(topology, cluster, List.of(SERVER), cluster);
+
+    assertThat(folder.api().chain()).containsExactly(own);
   }
 
   @Test

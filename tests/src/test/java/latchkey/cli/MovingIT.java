@@ -60,7 +60,9 @@ class MovingIT {
           .allMatch(it -> it.get("timeouts").asLong() + it.get("unavailable").asLong() == 0);
       for (LabFile.Server server : lab.file().servers()) {
         assertThat(shownBy(URI.create(server.api().toString())))
-            .isEqualTo(Pem.readCertificates(dir.resolve(server.id() + "/keys/api.pem")).getFirst());
+            .isEqualTo(
+                Pem.readCertificates(dir.resolve(server.id() + "/keys/renewed-api.pem"))
+                    .getFirst());
       }
     }
   }

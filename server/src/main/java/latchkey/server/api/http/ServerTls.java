@@ -4,6 +4,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SupportedCipherSuiteFilter;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.security.interfaces.EdECKey;
 import java.util.List;
 import javax.net.ssl.SSLException;
 import latchkey.link.CertifiedKey;
@@ -24,6 +25,9 @@ public final class ServerTls {
           "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384",
           "TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256");
 
+  /** With any other, no handshake ends. */
+  private static final List<String> KEYS = List.of("RSA", "EC", "Ed25519");
+
   private volatile SslContext context;
   private volatile Expiry expiry;
 
@@ -35,6 +39,13 @@ public final class ServerTls {
   /** Shows this one on new connections. It changes nothing if it cannot be used. */
   public void renew(CertifiedKey certificate) throws IOException, GeneralSecurityException {
     certificate.checkUsable();
+    String kind =
+        certificate.key() instanceof EdECKey it
+            ? it.getParams().getName()
+            : certificate.key().getAlgorithm();
+    if (!KEYS.contains(kind)) {
+      throw new GeneralSecurityException("the key is " + kind + ", and must be one of " + KEYS);
+    }
     context = of(certificate);
     expiry = Expiry.of("API", certificate.chain());
   }

@@ -1,6 +1,7 @@
 package latchkey.server.api.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
@@ -68,6 +69,25 @@ class ServerTlsTest {
 
     assertThat(engine.getSession().getPeerCertificates())
         .containsExactly(leaf.certificate(), issuer.certificate());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RSASSA-PSS, SHA256withRSA", "Ed448, Ed448"})
+  void aKeyThatCannotServeReplacesNoOther(String key, String signature) throws Exception {
+    var tls = new ServerTls(selfSigned("EC", "SHA256withECDSA"));
+    CertifiedKey useless = selfSigned(key, signature);
+
+    assertThatThrownBy(() -> tls.renew(useless)).hasMessageContaining("the key is " + key);
+  }
+
+  @Test
+  void aChainThatIsCutShortInsideACertificateIsRefused(@TempDir Path dir) throws Exception {
+    String one = Pem.text(Authority.create("issuer").certificate());
+
+    for (int length = 1; length < one.strip().length(); length += 3) {
+      Path file = Files.writeString(dir.resolve("pem"), one + one.substring(0, length));
+      assertThatThrownBy(() -> Pem.readCertificates(file)).hasMessageContaining("cut short");
+    }
   }
 
   private static Future<?> shakeHands(SSLEngine engine, CertifiedKey own) throws Exception {
