@@ -65,7 +65,7 @@ final class ApplyCommand implements Callable<Integer> {
       names = "--place",
       paramLabel = "PLACE=REGION",
       description =
-          "The region of a CSV file's rows with this site or region. * is every other row.")
+          "The region of a CSV file's rows with this site or region. * is every other row of a NetBox export.")
   private Map<String, String> regions = new HashMap<>();
 
   @Option(

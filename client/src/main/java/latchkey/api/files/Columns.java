@@ -19,7 +19,7 @@ final class Columns {
   private static final Pattern NOT_IN_NAMES = Pattern.compile("[^a-z0-9]");
   private static final Pattern DEVICE_NAME = Pattern.compile("[A-Za-z0-9][\\w.-]*");
   private static final Pattern EXPORTED_NAME = Pattern.compile("[\\w .,:/#()+\\[\\]-]+");
-  private static final Pattern BETWEEN_GROUPS = Pattern.compile("[,;|\\s]+");
+  private static final Pattern BETWEEN_GROUPS = Pattern.compile("[,;|\\h\\v]+");
   private static final Pattern BETWEEN_TAGS = Pattern.compile("\\s*,\\s*");
 
   /** The columns that are read as they stand, by their names without punctuation. */
@@ -79,11 +79,17 @@ final class Columns {
   }
 
   List<String> faults() {
-    return names.stream()
-        .filter(name -> !name.isEmpty() && Collections.frequency(names, name) > 1)
-        .distinct()
-        .map(name -> "The header has two columns named '" + name + "'.")
-        .toList();
+    Stream<String> doubled =
+        names.stream()
+            .filter(name -> !name.isEmpty() && Collections.frequency(names, name) > 1)
+            .distinct()
+            .map(name -> "The header has two columns named '" + name + "'.");
+    return Stream.concat(doubled, exported ? Stream.empty() : OwnHeader.slipsIn(names)).toList();
+  }
+
+  /** An export has many that mean nothing here, so those go unsaid. */
+  List<String> unread() {
+    return exported ? List.of() : OwnHeader.unknownIn(names);
   }
 
   /** Empty for a row that is skipped. */
@@ -100,9 +106,7 @@ final class Columns {
     cell(row, "name").ifPresent(_ -> device.put("name", name));
     List<String> addresses = addresses(row);
     addresses.stream().findFirst().ifPresent(address -> device.put("address", address));
-    Stream.concat(
-            addresses.stream().skip(1),
-            cell(row, "otheraddresses").stream().flatMap(BETWEEN_GROUPS::splitAsStream))
+    Stream.concat(addresses.stream().skip(1), items(row, "otheraddresses"))
         .forEach(address -> device.withArrayProperty("other_addresses").add(address));
     String platform = cell(row, "platform").orElse("");
     platform(platform).or(() -> cell(row, "platform")).ifPresent(it -> device.put("platform", it));
@@ -111,9 +115,7 @@ final class Columns {
         .ifPresent(text -> device.put("require_message_authenticator", truth(text)));
     cell(row, "upstream").ifPresent(text -> device.put("upstream", text));
     cell(row, "nofallback").ifPresent(text -> device.put("no_fallback", truth(text)));
-    Stream.concat(
-            cell(row, "groups").stream().flatMap(BETWEEN_GROUPS::splitAsStream),
-            exported ? exportedGroups(row) : Stream.empty())
+    Stream.concat(items(row, "groups"), exported ? exportedGroups(row) : Stream.empty())
         .forEach(group -> device.withArrayProperty("groups").add(group));
     return Optional.of(device);
   }
@@ -192,7 +194,8 @@ final class Columns {
     if (exported) {
       estate.places.add(place);
     }
-    return Optional.of(estate.how.regionOf(site, place)).filter(it -> !it.isEmpty());
+    boolean needsAPlace = exported || (place.isEmpty() && names.contains("region"));
+    return Optional.of(estate.how.regionOf(site, place, needsAPlace)).filter(it -> !it.isEmpty());
   }
 
   /** An export repeats the primary address in the column of its family. */
@@ -206,6 +209,12 @@ final class Columns {
                     .map(address -> address.split("/", 2)[0])
                     .distinct()
                     .toList());
+  }
+
+  private Stream<String> items(List<String> row, String column) {
+    return cell(row, column).stream()
+        .flatMap(BETWEEN_GROUPS::splitAsStream)
+        .filter(it -> !it.isEmpty());
   }
 
   private Optional<String> cell(List<String> row, String column) {

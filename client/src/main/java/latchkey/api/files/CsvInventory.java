@@ -19,7 +19,6 @@ import tools.jackson.dataformat.csv.CsvSchema;
 /** Reads devices from a table, one a row. Rows above its header, and empty rows, are skipped. */
 final class CsvInventory {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t');
-  private static final List<String> BLANK_LINE = List.of("");
   private static final int HEADER_WITHIN_LINES = 20;
   private static final int ROWS_BETWEEN_REPORTS = 50_000;
 
@@ -28,7 +27,7 @@ final class CsvInventory {
   private @Nullable Columns columns;
   private int line = 1;
   private int rowsRead;
-  private boolean lastRowIsShort;
+  private boolean lastRowLacksItsMask;
   private boolean rowsEndInMasks;
 
   private CsvInventory(Path file, EstateFiles estate) {
@@ -55,10 +54,10 @@ final class CsvInventory {
       while ((columns != null || line <= HEADER_WITHIN_LINES) && rows.nextToken() != null) {
         row(cells(rows));
       }
-      if (lastRowIsShort && !endsWithLineEnd()) {
+      if (lastRowLacksItsMask && !endsWithLineEnd()) {
         estate.error(
             new Origin(file, line),
-            "The file seems cut short: its last row has no line end, and lacks a cell or its address's mask.");
+            "The file seems cut short: its last row has no line end, and lacks its address's mask.");
       }
     } catch (JacksonException e) {
       if (columns != null) {
@@ -89,26 +88,32 @@ final class CsvInventory {
     return cells;
   }
 
-  private boolean isShort(List<String> cells, Columns header) {
+  private boolean lacksItsMask(List<String> cells, Columns header) {
     String address = header.addressAtTheEnd(cells).orElse("");
     rowsEndInMasks |= address.contains("/");
-    return (cells.size() < header.count() && !cells.equals(BLANK_LINE))
-        || (rowsEndInMasks && !address.isEmpty() && !address.contains("/"));
+    return rowsEndInMasks && !address.isEmpty() && !address.contains("/");
   }
 
   private void row(List<String> cells) {
     var origin = new Origin(file, line);
-    lastRowIsShort = columns != null && isShort(cells, columns);
+    boolean isEmpty = cells.stream().allMatch(String::isEmpty);
+    lastRowLacksItsMask = columns != null && lacksItsMask(cells, columns);
     if (columns == null) {
       columns = Columns.in(cells, estate);
       if (columns != null) {
         columns.faults().forEach(fault -> estate.error(origin, fault));
+        estate.unreadColumns.addAll(columns.unread());
       }
-    } else if (cells.stream().skip(columns.count()).anyMatch(cell -> !cell.isEmpty())) {
+    } else if (!isEmpty && cells.size() > columns.count()) {
       estate.error(
           origin,
           "This row has more cells than the header. Quote a cell that holds the separator.");
-    } else if (!cells.stream().allMatch(String::isEmpty)) {
+    } else if (!isEmpty && cells.size() < columns.count()) {
+      // Any cell may be the missing one, which would put a secret in a column that is shown.
+      estate.error(
+          origin,
+          "This row has fewer cells than the header. Give it a separator for each empty cell, and check that the file was not cut short.");
+    } else if (!isEmpty) {
       columns.device(cells).ifPresent(device -> estate.add(RecordKind.DEVICE, device, origin));
       if (++rowsRead % ROWS_BETWEEN_REPORTS == 0) {
         estate.how.progress().accept(rowsRead);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -48,6 +49,8 @@ public final class EstateFiles {
 
   /** The regions of exported rows, which may be places and not the cluster's regions. */
   final Set<String> places = new HashSet<>();
+
+  final Set<String> unreadColumns = new LinkedHashSet<>();
 
   private final Map<String, List<Object>> records = new HashMap<>();
   private final Map<String, List<Origin>> origins = new HashMap<>();
@@ -107,7 +110,10 @@ public final class EstateFiles {
     return List.copyOf(errors);
   }
 
-  /** A sentence for each reason that rows were skipped for, the commonest first. */
+  /**
+   * A sentence for each reason that rows were skipped for, the commonest first, and for each
+   * skipped column.
+   */
   public List<String> skips() {
     var lines = new ArrayList<String>();
     int rest = 0;
@@ -122,6 +128,8 @@ public final class EstateFiles {
     if (rest > 0) {
       lines.add("Skipped %s for other reasons.".formatted(rows(rest)));
     }
+    unreadColumns.forEach(
+        it -> lines.add("Skipped the column '%s', which is no field.".formatted(it)));
     return lines;
   }
 

@@ -14,8 +14,8 @@ import latchkey.api.Slugs;
 /**
  * How to read an inventory that another system wrote. Names are compared as slugs.
  *
- * @param regions by site or region, or by {@code *} for every other row
- * @param platforms by the inventory's name, or by {@code *} for every name that is not known
+ * @param regions by site or region, or by {@code *} for every other row of an export
+ * @param platforms by the inventory's name, or by {@code *} for an export's unknown names
  * @param ownPlatforms gives the names of the estate's own. It is asked only if a name is in doubt
  * @param statuses those of the rows that are devices to manage
  * @param progress is told the number of rows read, now and then
@@ -37,10 +37,10 @@ public record Import(
     statuses = statuses.stream().map(Slugs::of).collect(Collectors.toUnmodifiableSet());
   }
 
-  /** Both are slugs, or empty. */
-  String regionOf(String site, String region) {
-    return regions.getOrDefault(
-        site, regions.getOrDefault(region, regions.getOrDefault(OTHERS, region)));
+  /** Both are slugs, or empty. {@code *} is only for a row that needs a place. */
+  String regionOf(String site, String region, boolean needsAPlace) {
+    String otherwise = needsAPlace ? regions.getOrDefault(OTHERS, region) : region;
+    return regions.getOrDefault(site, regions.getOrDefault(region, otherwise));
   }
 
   /**
@@ -55,7 +55,7 @@ public record Import(
         .or(() -> guess.filter(slug::equals))
         .or(() -> Optional.of(slug).filter(it -> !it.isEmpty() && isOwn.test(it)))
         .or(() -> guess)
-        .or(() -> Optional.ofNullable(platforms.get(OTHERS)));
+        .or(() -> Optional.ofNullable(exported ? platforms.get(OTHERS) : null));
   }
 
   private static Map<String, String> bySlug(Map<String, String> given) {

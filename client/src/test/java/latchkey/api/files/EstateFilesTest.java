@@ -50,6 +50,50 @@ class EstateFilesTest {
         .containsExactly("ios-swich");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"groups,secret\nr1,192.0.2.1,9f2c\n", "secret,groups\nr1,192.0.2.1,,9f2c,\n"})
+  void aRowWhoseCellsMayHaveShiftedIsRefused(String rest) throws IOException {
+    assertThat(errors("a.csv", "name,address," + rest))
+        .singleElement()
+        .asString()
+        .contains("cells than the header")
+        .doesNotContain("9f2c");
+  }
+
+  @Test
+  void whatIsGivenForTheRestOfAnExportLeavesOurOwnRowsAlone() throws IOException {
+    how = new Import(Map.of("*", "east"), Map.of("*", "eos"), List::of, Set.of(), _ -> {});
+
+    assertThat(request("a.csv", CSV).devices()).containsExactly(merging(R1));
+    assertThat(request("a.csv", "name,address\nr1,192.0.2.1\n").devices().getFirst())
+        .extracting(DeviceSpec::region, DeviceSpec::platform)
+        .containsOnlyNulls();
+    assertThat(request("a.csv", CSV.replace("west", "")).devices().getFirst().region())
+        .isEqualTo("east");
+  }
+
+  @Test
+  void aSpaceOfAnyKindPartsGroups() throws IOException {
+    assertThat(request("a.csv", CSV.replace("core edge", "\u202fcore\u00a0edge")).devices())
+        .containsExactly(merging(R1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"group", "gruops", "upstreams", "other_address"})
+  void aMisspeltColumnIsRefused(String column) throws IOException {
+    assertThat(errors("a.csv", CSV.replace("groups", column)))
+        .singleElement()
+        .asString()
+        .startsWith("a.csv:1: There is no column");
+  }
+
+  @Test
+  void anyOtherColumnThatIsNotReadIsNamed() throws IOException {
+    assertThat(read("a.csv", CSV.replace("groups", "teams").getBytes(UTF_8)).skips())
+        .containsExactly("Skipped the column 'teams', which is no field.");
+  }
+
   @Test
   void dashesAndSignsMakeNoGroups() throws IOException {
     String export =
@@ -65,8 +109,7 @@ class EstateFilesTest {
     assertThat(errors("a.csv", cut))
         .singleElement()
         .asString()
-        .startsWith("a.csv:3: The file seems cut short");
-    assertThat(errors("a.csv", cut + "\n")).isEmpty();
+        .startsWith("a.csv:3: This row has fewer cells");
     assertThat(errors("a.csv", CSV.strip())).isEmpty();
     assertThat(errors("a.csv", CSV + " ")).isEmpty();
   }
