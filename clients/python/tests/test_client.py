@@ -1,5 +1,6 @@
 """The client against stand-ins for the API, over real TLS on loopback. It needs openssl."""
 
+import fcntl
 import json
 import os
 import random
@@ -94,6 +95,22 @@ class ClientTest(unittest.TestCase):
         kept.chmod(0o644)
         Client(url).token("core")
         self.assertEqual((self.sign_ins, kept.read_text()), (2, "credential-1\n"))
+
+    def test_a_blank_key_is_not_taken_for_none(self) -> None:
+        url = self.serve("west")
+        for blank in "", " \n":
+            self.assertRaisesRegex(ConfigurationError, "blank", Client, url, key=blank)
+        os.environ["LATCHKEY_KEY"] = ""
+        self.assertRaisesRegex(ConfigurationError, "blank", Client, url)
+
+    def test_a_worker_that_hangs_in_its_turn_does_not_hang_the_others(self) -> None:
+        url = self.serve("west", MINTED, MINTED)
+        Client(url).token("core")
+        with next(self.home.glob("*.sign-in")).open("w") as held:
+            fcntl.flock(held, fcntl.LOCK_EX)
+            script = f"import latchkey; latchkey.Client('{url}').token('core')"
+            subprocess.run([sys.executable, "-c", script], check=True, timeout=30)
+        self.assertEqual(self.mints, ["west", "west"])
 
     def test_a_link_is_not_followed(self) -> None:
         url = self.serve("west", MINTED, MINTED)

@@ -7,8 +7,23 @@ folder=${0%/*}
 
 # ssh itself writes the "USER@HOST" that starts both forms, and never so in another question.
 is_password_prompt() {
-  printf '%s' "$1" | tr '\n' ' ' |
+  printf '%s' "$1" | tr '\r\n\t' '   ' |
     grep -Eiq "^([^ ]+@[^ ]+'s|\([^ ]+@[^ ]+\)( +[^ ]+'s)?) +password( for [^ ]+)?: *\$"
+}
+
+# Left to go on, ssh would try an empty password, which counts against the user.
+end_ssh() {
+  : >"$folder/gave-up"
+  kill "$PPID"
+  exit 1
+}
+
+# Only a host's own questions start with a user's name. For the rest, ssh takes silence as a no.
+decline() {
+  if printf '%s' "$1" | head -n 1 | grep -Eq "^(\(|Enter |Retype )?[^ ]+@[^ ]+('s |\))"; then
+    end_ssh
+  fi
+  exit 1
 }
 
 if [ "$PPID" = "$LATCHKEY_SSH_PID" ] && [ -p "$folder/token" ] && is_password_prompt "$1"; then
@@ -17,15 +32,24 @@ if [ "$PPID" = "$LATCHKEY_SSH_PID" ] && [ -p "$folder/token" ] && is_password_pr
   fi
   echo "latchkey: the device did not take the token. Check that the name is this device's," \
     "and that it reaches Latchkey. The audit log has the reason for a refusal." >&2
-  # Left to go on, ssh would try an empty password, which counts against the user.
-  kill "$PPID"
-  exit 1
+  end_ssh
+fi
+
+if [ -n "$LATCHKEY_SSH_BATCH" ]; then
+  printf 'latchkey: in batch mode, nobody answers: %s\n' "$1" >&2
+  decline "$1"
 fi
 
 if ! (: </dev/tty) 2>/dev/null; then
-  [ -z "$LATCHKEY_OTHER_ASKPASS" ] || exec "$LATCHKEY_OTHER_ASKPASS" "$@"
-  printf 'latchkey: ssh needs a terminal to ask: %s\n' "$1" >&2
-  exit 1
+  if [ -z "$LATCHKEY_OTHER_ASKPASS" ]; then
+    printf 'latchkey: ssh needs a terminal to ask: %s\n' "$1" >&2
+  elif [ "${SSH_ASKPASS_PROMPT:-}" = none ]; then
+    # ssh takes a notice down by ending this process.
+    exec "$LATCHKEY_OTHER_ASKPASS" "$@"
+  elif "$LATCHKEY_OTHER_ASKPASS" "$@"; then
+    exit
+  fi
+  decline "$1"
 fi
 
 # A notice, such as to touch a security key, takes no answer.
@@ -43,4 +67,5 @@ case $1 in
   ;;
 esac
 printf '%s' "$1" >/dev/tty
-IFS= read -r answer </dev/tty && printf '%s\n' "$answer"
+IFS= read -r answer </dev/tty || decline "$1"
+printf '%s\n' "$answer"

@@ -42,14 +42,18 @@ class Client:
         *,
         patience_s: float = 30,
     ) -> None:
+        key = os.environ.get("LATCHKEY_KEY") if key is None else key
+        if key is not None and not key.strip():
+            raise ConfigurationError(
+                "the key is blank. To use the last login, give none and unset LATCHKEY_KEY"
+            )
         listed = servers or _variable("LATCHKEY_SERVERS") or SavedSignIn.load().servers
-        urls = listed.replace(",", " ").split() if isinstance(listed, str) else listed
+        urls = (listed if isinstance(listed, str) else ",".join(listed)).replace(",", " ").split()
         if not urls:
             raise ConfigurationError("a client needs at least one server")
         tls = _trusting(ca or _variable("LATCHKEY_CA") or SavedSignIn.load().ca)
         self._cluster = Cluster([Server(url, tls) for url in urls], patience_s)
-        key = (key or "").strip() or _variable("LATCHKEY_KEY")
-        self._kept = KeptSignIn(key, self._cluster.sign_in) if key else None
+        self._kept = KeptSignIn(key.strip(), self._cluster.sign_in) if key else None
 
     def token(self, device: str) -> Token:
         """Mints a token for one login, or raises a `LatchkeyError`."""

@@ -24,11 +24,10 @@ class Cluster:
         self._preferred = servers[0]
         self._patience_s = patience_s
 
-    def sign_in(self, key: str) -> str:
-        reply = self._call(
+    def sign_in(self, key: str) -> Json:
+        return self._call(
             "/v1/sign-ins", None, lambda _: ((server, {"key": key}) for server in self._in_order())
         )
-        return str(reply["credential"])
 
     def mint(self, credential: str, device: str) -> Json:
         return self._call("/v1/tokens", credential, lambda seen: self._mint_round(device, seen))

@@ -125,4 +125,6 @@ def _address(url: str) -> tuple[str, int]:
             return parts.hostname.encode("idna").decode(), parts.port or 443
     except ValueError:
         pass
-    raise ConfigurationError(f"a server is written https://HOST:PORT, not {url}")
+    # Anything else may be a key that was given in the wrong place.
+    shown = f", not {url}" if "://" in url else ""
+    raise ConfigurationError(f"a server is written https://HOST:PORT{shown}")

@@ -4,21 +4,22 @@ import hashlib
 import json
 import os
 import sys
+import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import BinaryIO
 
 from ._errors import ConfigurationError
-from ._server import is_word
+from ._server import Json, is_word
 
 if sys.platform == "win32":
     import msvcrt
 
     def _set_lock(file: BinaryIO, held: bool) -> None:
         file.seek(0)
-        msvcrt.locking(file.fileno(), msvcrt.LK_LOCK if held else msvcrt.LK_UNLCK, 1)
+        msvcrt.locking(file.fileno(), msvcrt.LK_NBLCK if held else msvcrt.LK_UNLCK, 1)
 
     def _open_private(path: str, flags: int) -> int:
         """The file inherits its folder's rights, which in a user's profile are private."""
@@ -28,7 +29,7 @@ else:
     import fcntl
 
     def _set_lock(file: BinaryIO, held: bool) -> None:
-        fcntl.flock(file, fcntl.LOCK_EX if held else fcntl.LOCK_UN)
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB if held else fcntl.LOCK_UN)
 
     def _open_private(path: str, flags: int) -> int:
         descriptor = os.open(path, flags | os.O_CREAT | os.O_NOFOLLOW, 0o600)
@@ -40,6 +41,9 @@ else:
 
 
 _MAX_KEPT_BYTES = 4096
+_LONGEST_WAIT_S = 3.0
+_BETWEEN_TRIES_S = 0.01
+_NOTES_KEPT_S = 30 * 24 * 3600
 
 
 def _folder() -> Path:
@@ -85,45 +89,76 @@ class KeptSignIn:
     It goes only to a file that its owner alone can read. Failing that, it stays in memory.
     """
 
-    def __init__(self, key: str, sign_in: Callable[[str], str]) -> None:
+    def __init__(self, key: str, sign_in: Callable[[str], Json]) -> None:
         self._key = key
         self._sign_in = sign_in
         self._held: str | None = None
 
     def credential(self, refused: str | None) -> str:
-        """Processes take turns to replace a refused one, so they all get the same."""
+        """Processes take turns to replace a refused one, so that they sign in once.
+
+        One whose turn does not come goes ahead, and all use the first sign-in that is kept.
+        """
         if self._held and self._held != refused:
             return self._held
-        found = None
-        try:
-            with self._locked_file() as file:
-                found = self._kept_in(file)
-                if not found or found == refused:
-                    found = self._sign_in(self._key)
-                    file.seek(0)
-                    file.truncate()
-                    file.write(f"{found}\n".encode())
-        except OSError:
-            # Jobs often run with no home that they may write to.
-            found = found or self._sign_in(self._key)
-        self._held = found
-        return found
+        found = fresh = None
+        # Jobs often run with no home that they may write to.
+        with suppress(OSError), self._shared_file() as file:
+            if not (found := _kept_in(file, refused)):
+                with _turn_at(file):
+                    if not (found := _kept_in(file, refused)):
+                        fresh = self._noted_sign_in()
+                        if not (found := _kept_in(file, refused)):
+                            file.seek(0)
+                            file.truncate()
+                            file.write(f"{fresh}\n".encode())
+        self._held = held = found or fresh or self._noted_sign_in()
+        return held
 
-    @staticmethod
-    def _kept_in(file: BinaryIO) -> str | None:
-        """Without its newline it was not written in full."""
-        kept, newline, _ = file.read(_MAX_KEPT_BYTES).decode("latin-1").partition("\n")
-        return kept if newline and is_word(kept) else None
-
-    @contextmanager
-    def _locked_file(self) -> Iterator[BinaryIO]:
+    def _shared_file(self) -> BinaryIO:
         _folder().mkdir(0o700, parents=True, exist_ok=True)
-        name = hashlib.sha256(f"file of {self._key!a}".encode()).hexdigest()[:16]
-        path = str(_folder() / f"python-{name}.sign-in")
-        with open(path, "r+b", buffering=0, opener=_open_private) as file:
+        name = _name_for(f"file of {self._key!a}")
+        return open(_folder() / f"python-{name}.sign-in", "r+b", buffering=0, opener=_open_private)
+
+    def _noted_sign_in(self) -> str:
+        """Signs in, and leaves a note by which `latchkey logout` can end that sign-in."""
+        reply = self._sign_in(self._key)
+        credential: str = reply["credential"]
+        notes = _folder() / ("sign-ins-" + _name_for(f"sign-ins of {self._key}"))
+        with suppress(OSError):
+            notes.mkdir(0o700, exist_ok=True)
+            with open(notes / f"{_name_for(credential)}.json", "w", opener=_open_private) as note:
+                json.dump(reply, note)
+            for old in notes.glob("*.json"):
+                if old.stat().st_mtime < time.time() - _NOTES_KEPT_S:
+                    old.unlink()
+        return credential
+
+
+def _name_for(secret: str) -> str:
+    return hashlib.sha256(secret.encode()).hexdigest()[:16]
+
+
+def _kept_in(file: BinaryIO, refused: str | None) -> str | None:
+    """Without its newline it was not written in full."""
+    file.seek(0)
+    kept, newline, _ = file.read(_MAX_KEPT_BYTES).decode("latin-1").partition("\n")
+    return kept if newline and is_word(kept) and kept != refused else None
+
+
+@contextmanager
+def _turn_at(file: BinaryIO) -> Iterator[None]:
+    deadline = time.monotonic() + _LONGEST_WAIT_S
+    is_held = False
+    while not is_held and time.monotonic() < deadline:
+        try:
             _set_lock(file, True)
-            try:
-                yield file
-            finally:
-                # Closing would not release it while a forked child has the file open.
-                _set_lock(file, False)
+            is_held = True
+        except (BlockingIOError, PermissionError):
+            time.sleep(_BETWEEN_TRIES_S)
+    try:
+        yield
+    finally:
+        if is_held:
+            # Closing would not release it while a forked child has the file open.
+            _set_lock(file, False)

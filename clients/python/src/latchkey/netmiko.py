@@ -19,12 +19,15 @@ def connect(
         options.setdefault("host", device)
     minter = client or Client()
     driver: Any = ssh_dispatcher(device_type)
+    connection = driver.__new__(driver)
 
-    class WithTokens(driver):
-        def _connect_params_dict(self) -> Any:
-            """Netmiko calls this once for each SSH connection that it makes."""
-            minted = minter.token(device)
-            self.username, self.password = minted.user, minted.token
-            return super()._connect_params_dict()
+    def with_a_new_token() -> Any:
+        """Netmiko calls this once for each SSH connection that it makes."""
+        minted = minter.token(device)
+        connection.username, connection.password = minted.user, minted.token
+        return type(connection)._connect_params_dict(connection)
 
-    return WithTokens(device_type=device_type, **options)
+    # On the object, since `redispatch` replaces its class, and before `__init__`, which connects.
+    connection._connect_params_dict = with_a_new_token
+    connection.__init__(device_type=device_type, **options)
+    return connection

@@ -18,12 +18,7 @@ import picocli.CommandLine.Option;
 final class ClusterOptions {
   @Mixin private final ServerOptions where = new ServerOptions();
 
-  @Option(
-      names = "--key-file",
-      paramLabel = "FILE",
-      description =
-          "Sign in as a job, with the key in this file (default: the key in LATCHKEY_KEY, if set).")
-  private @Nullable Path keyFile;
+  @Mixin private final KeyOption key = new KeyOption();
 
   @Option(
       names = "--lab",
@@ -37,18 +32,13 @@ final class ClusterOptions {
       description = "With --lab: use only this region's servers.")
   private @Nullable String labRegion;
 
-  private @Nullable String keyInFile;
-
   Optional<LabFile> lab() {
     return Optional.ofNullable(labDir).map(dir -> LabFile.read(LabFile.in(dir)));
   }
 
-  /** The job key that the caller gave, if any. Its file is read once, since it may be a pipe. */
+  /** The job key that the caller gave, if any. */
   Optional<String> key() throws IOException {
-    if (keyFile != null && keyInFile == null) {
-      keyInFile = Secrets.inFile(keyFile);
-    }
-    return Optional.ofNullable(keyInFile).or(() -> ServerOptions.variable("LATCHKEY_KEY"));
+    return key.get();
   }
 
   /** Connects as the given key, or else as the lab's admin, or else as the last login. */

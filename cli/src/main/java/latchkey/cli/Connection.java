@@ -26,6 +26,7 @@ final class Connection implements AutoCloseable {
   private final Client client;
   private final KnownRegions known;
   private Path signInFolder = SavedSignIn.folder();
+  private @Nullable JobTokens job;
 
   Connection(List<URI> servers, Path ca, @Nullable String key) throws IOException {
     this.servers = servers;
@@ -77,12 +78,24 @@ final class Connection implements AutoCloseable {
 
   TokenReply mint(String device) throws IOException {
     Function<String, TokenReply> mint = credential -> await(client.mint(credential, device));
-    if (key == null) {
-      return mint.apply(credential());
+    return key == null ? mint.apply(credential()) : job(key).mint(mint);
+  }
+
+  /** The name of the principal that {@link #mint} acts as. */
+  String minter() throws IOException {
+    Function<String, String> ask = credential -> await(client.whoami(credential)).name();
+    return key == null
+        ? ask.apply(credential())
+        : job(key).signedIn(ask.compose(SignInReply::credential));
+  }
+
+  private JobTokens job(String itsKey) {
+    if (job == null) {
+      var request = SignInRequest.withKey(itsKey);
+      job =
+          new JobTokens(new KeptSignIn(signInFolder, itsKey), () -> await(client.signIn(request)));
     }
-    var request = SignInRequest.withKey(key);
-    return new JobTokens(new KeptSignIn(signInFolder, key), () -> await(client.signIn(request)))
-        .mint(mint);
+    return job;
   }
 
   /**
@@ -113,6 +126,9 @@ final class Connection implements AutoCloseable {
   SignInReply logIn(SignInRequest request) throws IOException {
     SignInReply signIn = await(client.signIn(request));
     SavedSignIn.of(servers, ca, signIn, request.key() != null).save();
+    if (request.key() != null) {
+      new JobSignIns(SavedSignIn.folder(), request.key()).loggedIn(signIn);
+    }
     return signIn;
   }
 

@@ -10,41 +10,64 @@ import latchkey.api.SignInReply;
 import latchkey.api.TokenReply;
 import latchkey.client.ProblemException;
 import latchkey.model.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Mints with a job's key, in such a way that the name from one run of the command fits the token
  * from the next.
- *
- * @param signIn trades the key for a new sign-in
  */
-record JobTokens(KeptSignIn kept, Supplier<SignInReply> signIn) {
+final class JobTokens {
   /** The kept one may be dead, and a server that is cut off may date the next by its old marks. */
   private static final int MOST_SIGN_INS = 3;
 
   private static final Set<String> DEAD =
       Set.of(Refusal.REVOKED.code(), Refusal.SIGN_IN_EXPIRED.code(), Refusal.BAD_SIGN_IN.code());
 
+  private final KeptSignIn kept;
+  private final Supplier<SignInReply> signIn;
+
+  /** This run's own, if none can be kept. */
+  private @Nullable SignInReply unkept;
+
+  /** {@code signIn} trades the key for a new sign-in. */
+  JobTokens(KeptSignIn kept, Supplier<SignInReply> signIn) {
+    this.kept = kept;
+    this.signIn = signIn;
+  }
+
   /** {@code mint} takes a credential. */
   TokenReply mint(Function<String, TokenReply> mint) {
+    return signedIn(
+        held -> {
+          TokenReply token = mint.apply(held.credential());
+          boolean lasts = !held.equals(unkept) && held.expiresAt().isAfter(token.expiresAt());
+          return lasts ? token : underTheStandingName(token);
+        });
+  }
+
+  <T> T signedIn(Function<SignInReply, T> work) {
     SignInReply held = null;
     for (int tries = 1; ; tries++) {
-      boolean isKept = true;
+      held = otherThan(held);
       try {
-        held = kept.get(held, signIn);
-      } catch (IOException _) {
-        // Jobs often run with no home that they may write to.
-        held = signIn.get();
-        isKept = false;
-      }
-      try {
-        TokenReply token = mint.apply(held.credential());
-        boolean lasts = isKept && held.expiresAt().isAfter(token.expiresAt());
-        return lasts ? token : underTheStandingName(token);
+        return work.apply(held);
       } catch (ProblemException e) {
         if (tries == MOST_SIGN_INS || !DEAD.contains(e.problem().code())) {
           throw e;
         }
       }
+    }
+  }
+
+  private SignInReply otherThan(@Nullable SignInReply refused) {
+    try {
+      return kept.get(refused, signIn);
+    } catch (IOException _) {
+      // Jobs often run with no home that they may write to.
+      if (unkept == null || unkept.equals(refused)) {
+        unkept = signIn.get();
+      }
+      return unkept;
     }
   }
 

@@ -1,6 +1,5 @@
 package latchkey.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -10,16 +9,13 @@ import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.HexFormat;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
-import latchkey.api.Json;
 import latchkey.api.SignInReply;
 import latchkey.config.SecretFile;
-import latchkey.model.Digest;
-import latchkey.model.Keyring;
-import latchkey.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,38 +24,56 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeptSignIn {
   private static final int MAX_BYTES = 4096;
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(10);
 
-  private final Keyring keyring;
-  private final Path file;
+  private final JobSignIns notes;
 
   KeptSignIn(Path folder, String key) {
-    byte[] secret = Digest.sha256(("kept sign-in " + key).getBytes(UTF_8));
-    keyring = Keyring.parse("v1:" + HexFormat.of().formatHex(secret));
-    file = folder.resolve("job-" + HexFormat.of().toHexDigits(keyring.ids()[0]) + ".sign-in");
+    notes = new JobSignIns(folder, key);
   }
 
   /**
    * The one that is kept. If there is none, or it is the refused one, a new one takes its place.
-   * Runs take turns at this, so those that start together all get the same.
+   * Runs take turns at this, so those that start together sign in once. A run whose turn does not
+   * come goes ahead, and the first sign-in to be kept is the one that all use.
    *
    * @throws IOException if none can be kept here
    */
   SignInReply get(@Nullable SignInReply refused, Supplier<SignInReply> signIn) throws IOException {
+    Path file = notes.shared();
     SecretFile.createFolder(requireNonNull(file.getParent()));
-    try (var channel = FileChannel.open(file, Set.of(CREATE, READ, WRITE), SecretFile.OWNER_ONLY);
-        var _ = channel.lock()) {
-      var sealed = new Bytes(Channels.newInputStream(channel).readNBytes(MAX_BYTES));
-      Optional<SignInReply> kept =
-          keyring
-              .open(Keyring.Purpose.SIGN_IN, sealed)
-              .map(json -> Json.readReply(json, SignInReply.class));
-      if (kept.isPresent() && !kept.get().equals(refused)) {
+    try (var channel = FileChannel.open(file, Set.of(CREATE, READ, WRITE), SecretFile.OWNER_ONLY)) {
+      Optional<SignInReply> kept = read(channel, refused);
+      if (kept.isEmpty()) {
+        awaitTurn(channel);
+        kept = read(channel, refused);
+      }
+      if (kept.isPresent()) {
         return kept.get();
       }
       SignInReply fresh = signIn.get();
-      Channels.newOutputStream(channel.truncate(0))
-          .write(keyring.seal(Keyring.Purpose.SIGN_IN, Json.write(fresh)).array());
-      return fresh;
+      kept = read(channel, refused);
+      if (kept.isEmpty()) {
+        notes.add(fresh);
+        Channels.newOutputStream(channel.truncate(0)).write(notes.seal(fresh));
+      }
+      return kept.orElse(fresh);
+    }
+  }
+
+  private Optional<SignInReply> read(FileChannel channel, @Nullable SignInReply refused)
+      throws IOException {
+    return notes
+        .open(Channels.newInputStream(channel.position(0)).readNBytes(MAX_BYTES))
+        .filter(it -> !it.equals(refused));
+  }
+
+  /** The turn ends when the channel closes. */
+  private static void awaitTurn(FileChannel channel) throws IOException {
+    long startNanos = System.nanoTime();
+    while (channel.tryLock() == null && System.nanoTime() - startNanos < LONGEST_WAIT.toNanos()) {
+      LockSupport.parkNanos(BETWEEN_TRIES.toNanos());
     }
   }
 }

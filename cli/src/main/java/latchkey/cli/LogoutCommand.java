@@ -1,9 +1,12 @@
 package latchkey.cli;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.Comparator.comparing;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -25,6 +28,7 @@ import picocli.CommandLine.Option;
 @Command(
     description = {
       "End your sign-in, even an expired one, with its tokens and logins, and delete it from disk.",
+      "With a job's key, also end those that token, ssh and the Python client made with it here.",
       "Your other sign-ins and their shells go on."
     },
     footer = {
@@ -34,6 +38,12 @@ import picocli.CommandLine.Option;
 final class LogoutCommand implements Callable<Integer> {
   private static final String EXPIRY_NOTE =
       "A shell that was left open under your standing name may still work beside another of your logins. To rule that out, run: latchkey logout --revoke";
+
+  private static final String NOT_TAKEN =
+      "the cluster does not take this sign-in, so nothing was revoked. Its open logins go on unless an admin revokes ";
+
+  private static final String NEEDS_THE_KEY =
+      "the job has also minted with its key, and those logins go on. Give that key by --key-file or LATCHKEY_KEY";
 
   private static final Set<String> ALREADY_DEAD =
       Set.of(Refusal.REVOKED.code(), Refusal.LOCKED.code());
@@ -52,24 +62,65 @@ final class LogoutCommand implements Callable<Integer> {
   private boolean revoke;
 
   @Mixin private final ServerOptions where = new ServerOptions();
+  @Mixin private final KeyOption key = new KeyOption();
   @Mixin private final Output output = new Output();
+
+  private boolean worthARetry;
 
   @Override
   public Integer call() throws IOException {
-    Optional<SavedSignIn> saved = SavedSignIn.load();
-    if (saved.isEmpty() && !revoke) {
-      String detail = "You were not signed in, so nothing was sent.";
-      output.report(new ChangeReply(Outcome.SAVED, null, null, detail), detail);
-      return 0;
+    JobSignIns job = key.get().map(it -> new JobSignIns(SavedSignIn.folder(), it)).orElse(null);
+    var ofTheKey = new LinkedHashSet<SignInReply>();
+    if (job != null) {
+      ofTheKey.addAll(job.notEnded());
+      ofTheKey.addAll(revoke ? job.loggedOut() : List.of());
     }
-    ChangeReply reply = end(saved.isPresent() ? saved.get() : loggedOut());
-    if (reply.outcome() == Outcome.SAVED) {
-      Files.deleteIfExists(SavedSignIn.loggedOutFile());
-      if (revoke) {
-        Files.deleteIfExists(SavedSignIn.file());
-      } else {
-        Files.move(SavedSignIn.file(), SavedSignIn.loggedOutFile(), ATOMIC_MOVE);
+    Optional<SavedSignIn> saved = SavedSignIn.load();
+    if (saved.isEmpty() && revoke) {
+      saved = SavedSignIn.load(SavedSignIn.loggedOutFile());
+    }
+    if (saved.isEmpty() && ofTheKey.isEmpty()) {
+      return reportNothingToEnd();
+    }
+    var signIns = new ArrayList<>(ofTheKey);
+    saved.ifPresent(it -> signIns.add(it.signIn()));
+    ChangeReply reply;
+    try (var connection = saved.isPresent() ? where.connectFor(saved.get()) : where.connect(null)) {
+      reply = endAll(connection.client(), signIns);
+    }
+    if (job != null && !ofTheKey.isEmpty() && !worthARetry) {
+      job.ended(List.copyOf(ofTheKey), revoke);
+    }
+    if (reply.outcome() == Outcome.SAVED && saved.isPresent()) {
+      if (JobSignIns.hasOthersBeside(SavedSignIn.folder(), saved.get().signIn())) {
+        return report(new ChangeReply(Outcome.REFUSED, null, null, NEEDS_THE_KEY));
       }
+      putTheSavedOneAway();
+    }
+    return report(reply);
+  }
+
+  private void putTheSavedOneAway() throws IOException {
+    Files.deleteIfExists(SavedSignIn.loggedOutFile());
+    if (revoke) {
+      Files.deleteIfExists(SavedSignIn.file());
+    } else {
+      Files.move(SavedSignIn.file(), SavedSignIn.loggedOutFile(), ATOMIC_MOVE);
+    }
+  }
+
+  private int reportNothingToEnd() {
+    if (revoke) {
+      throw new IllegalStateException(
+          "there is no sign-in here, so nothing was revoked. An admin can run: latchkey revoke NAME");
+    }
+    String detail = "You were not signed in, so nothing was sent. A job must give its key.";
+    output.report(new ChangeReply(Outcome.SAVED, null, null, detail), detail);
+    return 0;
+  }
+
+  private int report(ChangeReply reply) {
+    if (reply.outcome() == Outcome.SAVED) {
       output.report(reply, "Signed out.");
       String note = revoke ? reply.detail() : EXPIRY_NOTE;
       if (reply.index() != null && note != null && !output.isJson()) {
@@ -81,18 +132,35 @@ final class LogoutCommand implements Callable<Integer> {
     return ChangeOptions.exitCode(reply.outcome());
   }
 
-  private static SavedSignIn loggedOut() throws IOException {
-    return SavedSignIn.load(SavedSignIn.loggedOutFile())
-        .orElseThrow(
-            () ->
-                new IllegalStateException(
-                    "there is no sign-in here, so nothing was revoked. An admin can run: latchkey revoke NAME"));
+  /**
+   * The newest goes first. Gives a failure if there is one, and otherwise the last that was saved.
+   */
+  private ChangeReply endAll(Client client, List<SignInReply> signIns) {
+    var result = new ChangeReply(Outcome.SAVED, null, null, null);
+    for (SignInReply signIn :
+        signIns.stream().sorted(comparing(SignInReply::expiresAt).reversed()).toList()) {
+      try {
+        ChangeReply reply = end(client, signIn);
+        if (reply.outcome() != Outcome.SAVED) {
+          worthARetry = true;
+          return reply;
+        }
+        result = result.outcome() == Outcome.SAVED ? reply : result;
+      } catch (ProblemException e) {
+        if (UNUSABLE.contains(e.problem().code())) {
+          result = new ChangeReply(Outcome.REFUSED, null, null, NOT_TAKEN + signIn.id());
+        } else if (!ALREADY_DEAD.contains(e.problem().code())) {
+          throw e;
+        }
+      }
+    }
+    return result;
   }
 
-  private ChangeReply end(SavedSignIn saved) throws IOException {
+  private ChangeReply end(Client client, SignInReply signIn) {
     if (!revoke) {
       try {
-        return send("logout", saved);
+        return send(client, "logout", signIn);
       } catch (ProblemException e) {
         // A cluster that has not been upgraded knows only revocations.
         if (!e.problem().code().equals(Refusal.INVALID.code())) {
@@ -101,27 +169,12 @@ final class LogoutCommand implements Callable<Integer> {
       }
     }
     revoke = true;
-    return send("revoke", saved);
+    return send(client, "revoke", signIn);
   }
 
-  private ChangeReply send(String kind, SavedSignIn saved) throws IOException {
-    SignInReply signIn = saved.signIn();
+  private static ChangeReply send(Client client, String kind, SignInReply signIn) {
     var mark = MarkSpec.of(kind, SubjectKind.SIGN_IN, signIn.id(), "logout");
-    try (var connection = where.connectFor(saved)) {
-      return Connection.await(
-          connection
-              .client()
-              .mark(signIn.credential(), new MarksRequest(Client.newRequestId(), List.of(mark))));
-    } catch (ProblemException e) {
-      if (UNUSABLE.contains(e.problem().code())) {
-        String why =
-            "the cluster does not take this sign-in, so nothing was revoked. Its open logins go on unless an admin revokes ";
-        return new ChangeReply(Outcome.REFUSED, null, null, why + signIn.id());
-      }
-      if (!ALREADY_DEAD.contains(e.problem().code())) {
-        throw e;
-      }
-      return new ChangeReply(Outcome.SAVED, null, null, null);
-    }
+    return Connection.await(
+        client.mark(signIn.credential(), new MarksRequest(Client.newRequestId(), List.of(mark))));
   }
 }

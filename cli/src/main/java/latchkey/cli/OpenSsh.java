@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -31,11 +32,8 @@ final class OpenSsh {
   private static final String NOTE_PID_AND_RUN =
       "export LATCHKEY_SSH_PID=$$; exec -a \"$1\" ssh \"${@:2}\"";
 
-  /** A jump host's run starts with the environment that this one had. */
-  private static final String BEFORE_A_JUMP =
-      """
-      export LATCHKEY_KEY="$(cat "${0%/*}/key")" SSH_ASKPASS="$LATCHKEY_OTHER_ASKPASS"
-      """;
+  /** The status with which ssh says that it could not log in. */
+  private static final int FAILED = 255;
 
   /** How {@code latchkey ssh} is run for a jump host. With no job's key, that is empty. */
   record Jump(List<String> options, String key) {
@@ -50,19 +48,26 @@ final class OpenSsh {
   /**
    * Returns ssh's exit status. Calls for the token at most once, when the device asks for it. If
    * that throws, ssh is ended before it sends any password, and this throws the same. With no
-   * token, the user is asked.
+   * token, the user is asked. In a batch, the user is asked nothing.
    */
-  static int run(List<String> arguments, Jump jump, @Nullable Callable<String> token)
+  static int run(
+      List<String> arguments, boolean isBatch, Jump jump, @Nullable Callable<String> token)
       throws Exception {
     var folder = new ScriptFolder();
     folder.reserve("asked");
-    Path keyPipe = folder.pipe("key");
+    Path gaveUp = folder.reserve("gave-up");
     Path tokenPipe = token == null ? null : folder.pipe("token");
     Path askpass = folder.script("askpass", askpassScript());
-    Process ssh = start(arguments, askpass, folder.latchkeySsh(BEFORE_A_JUMP, jump.options()));
+    ProcessBuilder command = command(arguments, askpass, folder.latchkeySsh(jump.options()));
+    command.environment().put("LATCHKEY_SSH_BATCH", isBatch ? "yes" : "");
+    if (!jump.key().isEmpty()) {
+      Path keyPipe = folder.pipe("key");
+      command.environment().put(KeyOption.PIPE_VARIABLE, keyPipe.toString());
+      Thread.ofPlatform().daemon().start(() -> offerToEachReader(jump.key(), keyPipe));
+    }
+    Process ssh = command.start();
     Runtime.getRuntime().addShutdownHook(new Thread(ssh::destroy));
     var failure = new AtomicReference<@Nullable Exception>();
-    Thread.ofPlatform().daemon().start(() -> offer(jump::key, keyPipe, ssh, failure::set));
     if (token != null && tokenPipe != null) {
       Thread.ofPlatform().daemon().start(() -> offer(token, tokenPipe, ssh, failure::set));
     }
@@ -71,7 +76,7 @@ final class OpenSsh {
     if (noToken != null) {
       throw noToken;
     }
-    return status;
+    return Files.exists(gaveUp) ? FAILED : status;
   }
 
   private static String askpassScript() throws IOException {
@@ -80,7 +85,7 @@ final class OpenSsh {
     }
   }
 
-  private static Process start(List<String> arguments, Path askpass, Path jump) throws IOException {
+  private static ProcessBuilder command(List<String> arguments, Path askpass, Path jump) {
     // ssh puts its own name in a shell command unquoted.
     String name = jump.toString().matches("[\\w/.+-]+") ? jump.toString() : "ssh";
     // Without --norc, bash reads ~/.bashrc when its input is a socket, as under scp.
@@ -90,10 +95,26 @@ final class OpenSsh {
     var builder = new ProcessBuilder(command).inheritIO();
     Map<String, String> environment = builder.environment();
     environment.remove("LATCHKEY_KEY");
-    environment.put("LATCHKEY_OTHER_ASKPASS", environment.getOrDefault("SSH_ASKPASS", ""));
+    String other = environment.getOrDefault("SSH_ASKPASS", "");
+    // A jump host's run inherits the outer run's script, and with it the name of the user's own.
+    if (!other.equals(environment.get("LATCHKEY_ASKPASS"))) {
+      environment.put("LATCHKEY_OTHER_ASKPASS", other);
+    }
+    environment.put("LATCHKEY_ASKPASS", askpass.toString());
     environment.put("SSH_ASKPASS", askpass.toString());
     environment.put("SSH_ASKPASS_REQUIRE", "force");
-    return builder.start();
+    return builder;
+  }
+
+  /** Keeps the pipe full of whole lines. Holding both of its ends, it never loses its reader. */
+  private static void offerToEachReader(String key, Path pipe) {
+    try (var channel = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      while (channel.isOpen()) {
+        channel.write(UTF_8.encode(key + "\n"));
+      }
+    } catch (IOException failure) {
+      Commands.report(failure);
+    }
   }
 
   /** Opening the pipe waits until the script reads it. */

@@ -19,7 +19,7 @@ final class ScpCommand extends OpenSshCommand {
     if (!words().valuesOf('S').isEmpty()) {
       throw new IllegalArgumentException("leave out -S: another program would have no token");
     }
-    String ssh = new ScriptFolder().latchkeySsh("", clusterOptionsButTheKey()).toString();
+    String ssh = new ScriptFolder().latchkeySsh(clusterOptionsButTheKey()).toString();
     var command = new ProcessBuilder("scp", "-S", ssh).inheritIO();
     List.of(words().options(), List.of("--"), words().operands())
         .forEach(command.command()::addAll);

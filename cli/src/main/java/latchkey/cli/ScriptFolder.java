@@ -47,10 +47,8 @@ final class ScriptFolder {
     return script;
   }
 
-  /**
-   * A stand-in for ssh, which runs these lines and then {@code latchkey ssh} with these options.
-   */
-  Path latchkeySsh(String lines, List<String> options) throws IOException {
+  /** A stand-in for ssh, which runs {@code latchkey ssh} with these options. */
+  Path latchkeySsh(List<String> options) throws IOException {
     var words = new ArrayList<String>();
     words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     words.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
@@ -58,6 +56,6 @@ final class ScriptFolder {
     words.addAll(options);
     String quoted =
         words.stream().map(it -> it.replace("'", "'\\''")).collect(joining("' '", "'", "'"));
-    return script("ssh", "#!/bin/sh\n" + lines + "exec " + quoted + " \"$@\"\n");
+    return script("ssh", "#!/bin/sh\nexec " + quoted + " \"$@\"\n");
   }
 }

@@ -35,8 +35,9 @@ final class SshCommand extends OpenSshCommand {
           "KbdInteractiveAuthentication=yes",
           "PasswordAuthentication=yes",
           "NumberOfPasswordPrompts=1",
-          "BatchMode=no",
           "ControlPath=none");
+
+  private static final int MOST_CONNECTIONS = 3;
 
   @Option(names = AS_JUMP_HOST, hidden = true)
   private boolean isJumpHost;
@@ -51,10 +52,14 @@ final class SshCommand extends OpenSshCommand {
   @Override
   public Integer call() throws Exception {
     try (Connection connection = cluster.connect(TokenCommand::firstJobKey)) {
-      while (true) {
+      for (int connections = 1; ; connections++) {
         try {
           return logIn(connection);
         } catch (Renamed _) {
+          if (connections == MOST_CONNECTIONS) {
+            throw new IllegalStateException(
+                "your login name there keeps changing. Try again later");
+          }
           System.err.println("latchkey: your login name there has changed. Connecting again.");
         }
       }
@@ -64,6 +69,9 @@ final class SshCommand extends OpenSshCommand {
   private int logIn(Connection connection) throws Exception {
     SshTarget target = SshTarget.of(words());
     String device = target.device();
+    if (isJumpHost && !target.user().isEmpty() && !target.canName(connection.minter())) {
+      return withoutAToken();
+    }
     TokenReply first;
     try {
       // Minted before ssh starts, so that a refusal is told plainly and troubles no device.
@@ -83,7 +91,9 @@ final class SshCommand extends OpenSshCommand {
     }
     long mintedAt = System.nanoTime();
     return OpenSsh.run(
-        arguments(List.of("-l", first.user()), DEFAULTS),
+        // In batch mode ssh would not ask for the token, so the script keeps that mode for it.
+        arguments(List.of("-l", first.user(), "-o", "BatchMode=no"), DEFAULTS),
+        words().asksForBatchMode(),
         jump(),
         () -> {
           TokenReply fresh =
@@ -96,7 +106,7 @@ final class SshCommand extends OpenSshCommand {
   }
 
   private int withoutAToken() throws Exception {
-    return OpenSsh.run(arguments(List.of(), List.of()), jump(), null);
+    return OpenSsh.run(arguments(List.of(), List.of()), false, jump(), null);
   }
 
   private OpenSsh.Jump jump() throws IOException {

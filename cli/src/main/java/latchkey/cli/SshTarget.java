@@ -19,6 +19,11 @@ record SshTarget(String user, String device) {
         destination.substring(at + 1));
   }
 
+  /** Whether the user may be one of this principal's names. */
+  boolean canName(String principal) {
+    return LoginName.parse(user).canBeOf(principal);
+  }
+
   /** Any of a principal's names stands for the one that comes with its token. */
   boolean allows(String mintedName) {
     LoginName minted = LoginName.parse(mintedName);

@@ -60,6 +60,14 @@ record SshWords(List<String> ours, List<Flag> flags, List<String> operands) {
     return values;
   }
 
+  /** Where an option is given twice, ssh takes the first. */
+  boolean asksForBatchMode() {
+    return valuesOf('o').stream()
+        .filter(it -> it.matches("(?i)\\s*BatchMode\\b.*"))
+        .limit(1)
+        .anyMatch(it -> it.matches("(?i).*\\b(yes|true)\\b.*"));
+  }
+
   /** The program's own options, as words for it. */
   List<String> options() {
     var words = new ArrayList<String>();

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import latchkey.api.Problem;
 import latchkey.api.SignInReply;
@@ -68,17 +69,48 @@ class JobTokensTest {
   }
 
   @Test
-  void soDoesOneWhoseSignInIsAboutToExpire() {
+  void aRunThatCanKeepNoSignInMakesOnlyOne() throws IOException {
+    home = Files.createFile(home.resolve("no folder"));
+    JobTokens job = job("key");
+
+    assertThat(
+            List.of(job.signedIn(SignInReply::credential), job.signedIn(SignInReply::credential)))
+        .containsOnly("credential-1");
+  }
+
+  @Test
+  void aLogoutFindsTheSignInsThatWereReplacedToo() throws IOException {
+    run("key");
+    refusals.put("credential-1", Refusal.SIGN_IN_EXPIRED);
+    run("key");
+    run("another key");
+    var notes = new JobSignIns(home, "key");
+
+    assertThat(notes.notEnded())
+        .extracting(SignInReply::credential)
+        .containsOnly("credential-1", "credential-2");
+    notes.ended(notes.notEnded(), false);
+    assertThat(notes.notEnded()).isEmpty();
+    assertThat(notes.loggedOut()).hasSize(2);
+    assertThat(run("key")).isEqualTo("job+credential-4");
+  }
+
+  @Test
+  void aRunGivesTheStandingNameIfItsSignInIsAboutToExpire() {
     now = SIGN_INS_END.minusSeconds(30);
 
     assertThat(run("key")).isEqualTo("job");
   }
 
+  private JobTokens job(String key) {
+    return new JobTokens(
+        new KeptSignIn(home, key),
+        () -> new SignInReply("credential-" + ++signIns, "id", SIGN_INS_END));
+  }
+
   /** Gives the name to log in with. */
   private String run(String key) {
-    return new JobTokens(
-            new KeptSignIn(home, key),
-            () -> new SignInReply("credential-" + ++signIns, "id", SIGN_INS_END))
+    return job(key)
         .mint(
             credential -> {
               Refusal refusal = refusals.get(credential);
@@ -93,7 +125,7 @@ class JobTokensTest {
 
   private Path theFile() throws IOException {
     try (var files = Files.list(home)) {
-      return files.findAny().orElseThrow();
+      return files.filter(Files::isRegularFile).findAny().orElseThrow();
     }
   }
 }

@@ -191,16 +191,44 @@ class SshIT {
   }
 
   @Test
+  void asItsOwnProxyCommandItHasTheJobsKeyAndFailsAtAQuestion() throws Exception {
+    try (Sshd bastion = startBastion()) {
+      configure("switch", "ProxyCommand " + SSH + "-W %h:%p bastion");
+
+      station.succeed(SSH + "switch show clock");
+      assertThat(bastion.passwords()).hasSize(1);
+
+      Files.delete(home.resolve(".ssh/known_hosts"));
+      assertThat(run(SSH + "switch show clock").output()).contains("needs a terminal");
+    }
+  }
+
+  @Test
+  void anotherUsersJumpHostCostsNoMintAndGetsNoEmptyPassword() throws Exception {
+    try (var other = new Sshd(home.resolve("other"), "guest", "pam_permit.so")) {
+      station.trust(other.knownHostsLine());
+
+      Result result = run(SSH + "-J guest@of-guests:" + other.port() + " switch show clock");
+
+      assertThat(result.status()).isEqualTo(255);
+      assertThat(result.output()).contains("needs a terminal");
+      assertThat(other.passwords()).isEmpty();
+      assertThat(audit().text()).doesNotContain("of-guests");
+    }
+  }
+
+  @Test
   void scpCopiesToFromThroughAndBetweenDevices() throws Exception {
     try (Sshd bastion = startBastion()) {
       Files.writeString(home.resolve("an image"), "new software");
 
       station.succeed(SCP + "-p -J bastion 'an image' job-0@switch:image");
       station.succeed(SCP + "switch:image bastion:");
-      station.succeed(SCP + "-O bastion:image back");
+      station.succeed(SCP + "-O bastion:image switch:again");
+      station.succeed(SCP + "-B -O switch:again back");
 
       assertThat(home.resolve("back")).hasContent("new software");
-      assertThat(device.passwords()).hasSize(2);
+      assertThat(device.passwords()).hasSize(4);
       assertThat(bastion.passwords()).hasSize(3);
       Result refused = run(SCP + "back nowhere:");
       assertThat(refused.status()).isNotZero();
@@ -239,7 +267,7 @@ class SshIT {
 
     Result wrongDevice = run(SSH + lab.file().devices().getFirst().name() + " -- show clock");
 
-    assertThat(wrongDevice.status()).isNotZero();
+    assertThat(wrongDevice.status()).isEqualTo(255);
     assertThat(wrongDevice.output()).contains("the device did not take the token");
     assertThat(device.passwords()).hasSize(1);
   }

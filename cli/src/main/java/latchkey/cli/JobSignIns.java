@@ -1,0 +1,163 @@
+package latchkey.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import latchkey.api.Json;
+import latchkey.api.SignInReply;
+import latchkey.config.SecretFile;
+import latchkey.model.Digest;
+import latchkey.model.Keyring;
+import latchkey.wire.Bytes;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Notes of the sign-ins that one key has made to mint with, so that a logout can end them all.
+ *
+ * <p>Each has a file, so no writer waits for another. The command seals its notes with the key. The
+ * Python client, which has no cipher, writes plain JSON.
+ */
+final class JobSignIns {
+  private static final String FOLDER = "sign-ins-";
+  private static final String SEALED = ".sealed";
+  private static final String PLAIN = ".json";
+  private static final String LOGGED_OUT = ".logged-out";
+  private static final String LAST_LOGIN = "last-login";
+  private static final String NOT_ENDED = "*{" + SEALED + "," + PLAIN + "}";
+  private static final Duration KEPT = Duration.ofDays(30);
+
+  private final Keyring keyring;
+  private final Path folder;
+  private final Path shared;
+  private final Path sharedByPython;
+
+  JobSignIns(Path home, String key) {
+    keyring = Keyring.parse("v1:" + hash("kept sign-in " + key));
+    folder = home.resolve(FOLDER + nameFor("sign-ins of " + key));
+    shared = home.resolve("job-" + HexFormat.of().toHexDigits(keyring.ids()[0]) + ".sign-in");
+    sharedByPython = home.resolve("python-" + nameFor("file of '" + key + "'") + ".sign-in");
+  }
+
+  /** Whether the key that made this sign-in has others here, which only that key can end. */
+  static boolean hasOthersBeside(Path home, SignInReply signIn) throws IOException {
+    for (Path ofAKey : list(home, FOLDER + "*")) {
+      Path login = ofAKey.resolve(LAST_LOGIN);
+      if (Files.exists(login) && Files.readString(login).equals(signIn.id())) {
+        return !list(ofAKey, NOT_ENDED).isEmpty();
+      }
+    }
+    return false;
+  }
+
+  /** Notes that {@code latchkey login} got this one for the key. */
+  void loggedIn(SignInReply signIn) throws IOException {
+    SecretFile.createFolder(folder);
+    SecretFile.write(folder.resolve(LAST_LOGIN), signIn.id());
+  }
+
+  /** The file of {@link KeptSignIn}. */
+  Path shared() {
+    return shared;
+  }
+
+  byte[] seal(SignInReply signIn) {
+    return keyring.seal(Keyring.Purpose.SIGN_IN, Json.write(signIn)).array();
+  }
+
+  Optional<SignInReply> open(byte[] sealed) {
+    return keyring.open(Keyring.Purpose.SIGN_IN, new Bytes(sealed)).flatMap(JobSignIns::parse);
+  }
+
+  void add(SignInReply signIn) throws IOException {
+    write(signIn, SEALED);
+    long oldestMs = System.currentTimeMillis() - KEPT.toMillis();
+    for (Path note : list(folder, NOT_ENDED)) {
+      if (note.toFile().lastModified() < oldestMs) {
+        Files.deleteIfExists(note);
+      }
+    }
+  }
+
+  /** One may come twice. The shared one has no note if an earlier release made it. */
+  List<SignInReply> notEnded() throws IOException {
+    List<Path> files = list(folder, NOT_ENDED);
+    if (Files.exists(shared)) {
+      files.add(shared);
+    }
+    return read(files);
+  }
+
+  /** Those of the last logout. All that they can still do is revoke themselves. */
+  List<SignInReply> loggedOut() throws IOException {
+    return read(list(folder, "*" + LOGGED_OUT));
+  }
+
+  /** The job's next mint signs in afresh. */
+  void ended(List<SignInReply> signIns, boolean revoked) throws IOException {
+    Files.deleteIfExists(shared);
+    Files.deleteIfExists(sharedByPython);
+    for (Path note : list(folder, "*" + LOGGED_OUT)) {
+      Files.deleteIfExists(note);
+    }
+    for (SignInReply signIn : signIns) {
+      if (!revoked) {
+        write(signIn, LOGGED_OUT);
+      }
+      Files.deleteIfExists(noteOf(signIn, SEALED));
+      Files.deleteIfExists(noteOf(signIn, PLAIN));
+    }
+  }
+
+  private void write(SignInReply signIn, String ending) throws IOException {
+    SecretFile.createFolder(folder);
+    Path draft = Files.createTempFile(folder, null, ".draft", SecretFile.OWNER_ONLY);
+    Files.move(Files.write(draft, seal(signIn)), noteOf(signIn, ending), ATOMIC_MOVE);
+  }
+
+  private List<SignInReply> read(List<Path> files) throws IOException {
+    var signIns = new ArrayList<SignInReply>();
+    for (Path file : files) {
+      byte[] content = Files.readAllBytes(file);
+      (file.toString().endsWith(PLAIN) ? parse(content) : open(content)).ifPresent(signIns::add);
+    }
+    return signIns;
+  }
+
+  private Path noteOf(SignInReply signIn, String ending) {
+    return folder.resolve(nameFor(signIn.credential()) + ending);
+  }
+
+  private static Optional<SignInReply> parse(byte[] json) {
+    try {
+      return Optional.ofNullable(Json.readReply(json, SignInReply.class));
+    } catch (JacksonException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static List<Path> list(Path folder, String glob) throws IOException {
+    var found = new ArrayList<Path>();
+    if (Files.isDirectory(folder)) {
+      try (var files = Files.newDirectoryStream(folder, glob)) {
+        files.forEach(found::add);
+      }
+    }
+    return found;
+  }
+
+  private static String nameFor(String secret) {
+    return hash(secret).substring(0, 16);
+  }
+
+  private static String hash(String text) {
+    return HexFormat.of().formatHex(Digest.sha256(text.getBytes(UTF_8)));
+  }
+}
