@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 
 from ._cluster import Cluster
 from ._errors import ConfigurationError, Refused
-from ._server import Server
+from ._server import Server, SocketWithDeadline
 from ._sign_ins import KeptSignIn, SavedSignIn
 
 # The kept one may be dead, and a server that is cut off may date the next by its old marks.
@@ -95,8 +95,10 @@ def _variable(name: str) -> str:
 
 def _trusting(ca: str | os.PathLike[str]) -> ssl.SSLContext:
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    tls.sslsocket_class = SocketWithDeadline
     try:
         tls.load_verify_locations(ca)
     except OSError as error:
-        raise ConfigurationError(f"cannot read a certificate from {ca}: {error}") from None
+        # The path goes unsaid, since it may be a key that was given in the wrong place.
+        raise ConfigurationError(f"cannot read the authority's certificate: {error}") from None
     return tls

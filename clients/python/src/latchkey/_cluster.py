@@ -1,9 +1,9 @@
 """A request's way round the servers, by the rules of docs/api.md and docs/stand-ins.md."""
 
 import random
+import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 from ._errors import LatchkeyError, Refused, TurnedAway
@@ -14,6 +14,8 @@ _Round = Callable[[list[LatchkeyError]], Iterator[tuple[Server, Json]]]
 
 _ATTEMPT_S = 5.0
 _ROLL_CALL_S = 1.5
+# A busy server turns a connection away, but so does a balancer whose servers are all dead.
+_RETRIES_IF_TURNED_AWAY = 2
 
 
 class Cluster:
@@ -64,47 +66,71 @@ class Cluster:
     def _mint_round(
         self, device: str, failures: list[LatchkeyError]
     ) -> Iterator[tuple[Server, Json]]:
-        plain = {"device": device}
-        untried = self._in_order()
         outcomes: dict[Server, LatchkeyError] = {}
-
-        def ask(server: Server) -> Iterator[tuple[Server, Json]]:
-            untried.remove(server)
-            yield server, plain
-            outcomes[server] = failures[-1]
-
+        asked_to_stand_in: set[Server] = set()
         home = None
-        while untried and not home:
-            yield from ask(untried[0])
-            home = failures[-1].device_region if isinstance(failures[-1], Refused) else None
-        if not home:
-            return
-        # The device's region may only be cut off, and its devices then reach no stand-in.
-        self._learn_regions()
-        for server in [it for it in untried if it.region == home and not it.is_silent]:
-            yield from ask(server)
-        if not any(it.region == home and _shows_life(told) for it, told in outcomes.items()):
-            for server in self._in_order():
-                if server.region != home and not server.is_silent:
-                    yield server, {"device": device, "stand_in": True}
-        while untried:
-            yield from ask(untried[0])
+        roll_is_called = False
+        retries = 0
+        while True:
+            order = self._in_order()
+            heard = [it for it in order if not it.is_silent]
+            untried = [it for it in order if it not in outcomes and it not in asked_to_stand_in]
+            near = [it for it in untried if home and it.region == home and it in heard]
+            at_home = {it: told for it, told in outcomes.items() if it.region == home}
+            # The device's region may only be cut off, and its devices then reach no stand-in.
+            if home and not near and not roll_is_called:
+                roll_is_called = True
+                _call_the_roll([it for it in order if _may_yet_serve(it, home)])
+                continue
+            if home and not near and not any(map(_shows_life, at_home.values())):
+                busy = [it for it, told in at_home.items() if isinstance(told, TurnedAway)]
+                if busy and retries < _RETRIES_IF_TURNED_AWAY:
+                    retries += 1
+                    outcomes = {it: told for it, told in outcomes.items() if it not in busy}
+                    time.sleep(1)
+                    continue
+                far = [it for it in heard if it.region != home and it not in asked_to_stand_in]
+                if far:
+                    asked_to_stand_in.add(far[0])
+                    yield far[0], {"device": device, "stand_in": True}
+                    continue
+            if not untried:
+                return
+            server = (near or untried)[0]
+            yield server, {"device": device}
+            outcomes[server] = failure = failures[-1]
+            if isinstance(failure, Refused):
+                home = failure.device_region or home
 
-    def _learn_regions(self) -> None:
-        """Asks the silent too, lest a region that has just come back gets a stand-in."""
 
-        def learn(server: Server) -> None:
-            with suppress(LatchkeyError):
-                server.region = server.call("/v1/status", _ROLL_CALL_S)["region"]
+def _may_yet_serve(server: Server, home: str) -> bool:
+    """One that was silent may have come back in a cut, where a stand-in's token is of no use."""
+    return not server.region or (server.region == home and server.is_silent)
 
-        with ThreadPoolExecutor(len(self._servers)) as pool:
-            list(pool.map(learn, [it for it in self._servers if not it.region or it.is_silent]))
+
+def _call_the_roll(servers: list[Server]) -> None:
+    def learn(server: Server) -> None:
+        with suppress(LatchkeyError):
+            server.region = server.call("/v1/status", _ROLL_CALL_S)["region"]
+
+    deadline = time.monotonic() + _ROLL_CALL_S
+    threads = {}
+    for server in servers:
+        thread = threading.Thread(target=learn, args=[server], daemon=True)
+        try:
+            thread.start()
+            threads[server] = thread
+        except RuntimeError:
+            # Some Pythons start no thread once the main one has ended.
+            learn(server)
+    for server, thread in threads.items():
+        thread.join(deadline - time.monotonic())
+        if thread.is_alive():
+            server.note_silence()
 
 
 def _shows_life(failure: LatchkeyError) -> bool:
-    if isinstance(failure, Refused):
-        return failure.code not in ("no_store", "no_lease")
-    return isinstance(failure, TurnedAway)
+    return isinstance(failure, Refused) and failure.code not in ("no_store", "no_lease")
 
 
 def _wait_asked_s(failure: LatchkeyError) -> int:

@@ -23,6 +23,19 @@ _REPLY_FIELDS = {
 }
 
 
+class SocketWithDeadline(ssl.SSLSocket):
+    """A plain time-out starts anew at each byte, so a reply that drips would never meet it."""
+
+    deadline = 0.0
+
+    def recv_into(self, *arguments: Any, **options: Any) -> int:
+        left_s = self.deadline - time.monotonic()
+        if left_s <= 0:
+            raise TimeoutError("timed out")
+        self.settimeout(left_s)
+        return super().recv_into(*arguments, **options)
+
+
 class Server:
     """Keeps its connections open. Safe for any thread, and across a fork."""
 
@@ -38,6 +51,9 @@ class Server:
     def is_silent(self) -> bool:
         return time.monotonic() < self._silent_until
 
+    def note_silence(self) -> None:
+        self._silent_until = time.monotonic() + _SILENT_FOR_S
+
     def call(
         self, path: str, timeout_s: float, body: Json | None = None, credential: str | None = None
     ) -> Json:
@@ -51,6 +67,7 @@ class Server:
             connection = kept or self._connect(min(timeout_s, _CONNECT_S))
             try:
                 connection.sock.settimeout(timeout_s)
+                connection.sock.deadline = time.monotonic() + timeout_s
                 connection.request("POST" if content else "GET", path, content, headers)
                 response = connection.getresponse()
                 reply = response.read(_MAX_REPLY_BYTES)
@@ -91,7 +108,7 @@ class Server:
         return connection
 
     def _silence(self, error: Exception) -> NoAnswer:
-        self._silent_until = time.monotonic() + _SILENT_FOR_S
+        self.note_silence()
         # The HTTP parser's messages quote the reply, which may hold a token.
         reason = error if isinstance(error, OSError) else type(error).__name__
         return NoAnswer(f"no answer from {self.url}: {reason}")

@@ -69,7 +69,7 @@ class SavedSignIn:
                 " or run: latchkey login USER"
             ) from None
         except OSError as error:
-            raise ConfigurationError(f"cannot read {path}: {error.strerror}") from None
+            raise ConfigurationError(f"cannot read {path.name}: {error.strerror}") from None
         except ValueError:
             saved = None
         match saved:

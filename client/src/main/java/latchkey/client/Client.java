@@ -153,7 +153,7 @@ public final class Client {
   public CompletableFuture<SignInReply> signIn(SignInRequest request) {
     Request post = aged(post("/v1/sign-ins", null, request));
     return rounds(
-        () -> Round.inTurn(inOrder(), it -> rollCall.sendWhileItLives(it, post)),
+        () -> Round.inTurn(inOrder(), regions, it -> rollCall.sendWhileItLives(it, post)),
         SignInReply.class,
         _ -> {},
         timeout.toMillis());
@@ -450,7 +450,7 @@ public final class Client {
   }
 
   private Supplier<Round> inTurn(Request request) {
-    return () -> Round.inTurn(inOrder(), it -> rollCall.send(it, aged(request)));
+    return () -> Round.inTurn(inOrder(), regions, it -> rollCall.send(it, aged(request)));
   }
 
   private Request aged(Request request) {
@@ -529,7 +529,11 @@ public final class Client {
   }
 
   private static boolean isAVerdict(RuntimeException failure) {
-    return !anotherServerMayDo(failure) && !isFromACut(failure);
+    return !anotherServerMayDo(failure) && !isFromACut(failure) && !isForeign(failure);
+  }
+
+  private static boolean isForeign(RuntimeException failure) {
+    return failure instanceof ProblemException told && told.problem().code().equals(FOREIGN_REPLY);
   }
 
   private static boolean isFromACut(RuntimeException failure) {

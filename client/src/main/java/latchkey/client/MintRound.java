@@ -3,11 +3,14 @@ package latchkey.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.net.URI;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import latchkey.api.TokenRequest;
@@ -17,12 +20,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A mint's way round the servers. Once one says that the device's region does not answer, that
  * region's own servers come first, since it may only be cut off. If none of them serves, the others
- * are asked to stand in.
+ * are asked to stand in. {@code clients/failover-cases.json} holds this and the Python client to
+ * the same rules.
  */
 final class MintRound implements Round {
   /** With these, a server says that its region is not working. */
   private static final Set<String> DOWN =
       Set.of(Refusal.NO_STORE.code(), Refusal.NO_LEASE.code(), Client.FOREIGN_REPLY);
+
+  /** A busy server turns a connection away, but so does a balancer whose servers are all dead. */
+  private static final int RETRIES_IF_TURNED_AWAY = 2;
 
   private final RollCall rollCall;
   private final Regions regions;
@@ -33,7 +40,9 @@ final class MintRound implements Round {
   private final Set<URI> askedToStandIn = new HashSet<>();
   private @Nullable URI latest;
   private @Nullable String home;
-  private boolean homeIsUp;
+  private final Map<URI, RuntimeException> failures = new HashMap<>();
+  private boolean rollIsCalled;
+  private int retries;
 
   MintRound(
       RollCall rollCall,
@@ -55,17 +64,59 @@ final class MintRound implements Round {
     if (missed != null) {
       home = missed;
       regions.missed(device, missed);
-    } else if (latest != null && isAtHome(latest)) {
-      homeIsUp |=
-          last instanceof ProblemException told
-              ? !DOWN.contains(told.problem().code())
-              : last instanceof NoAnswerException silence && silence.turnedAway();
     }
-    boolean unsure =
-        home != null
-            && servers.stream()
-                .anyMatch(it -> regions.regionOf(it) == null && !regions.isSilentNow(it));
-    return unsure ? rollCall.take().thenApply(_ -> choose()) : completedFuture(choose());
+    if (latest != null && last != null) {
+      failures.put(latest, last);
+    }
+    if (home == null || rollIsCalled) {
+      return retryOrChoose();
+    }
+    if (servers.stream().anyMatch(this::isUntriedAtHome)) {
+      return completedFuture(choose());
+    }
+    rollIsCalled = true;
+    return rollCall
+        .callNow(servers.stream().filter(this::mayYetServeAtHome))
+        .thenCompose(_ -> retryOrChoose());
+  }
+
+  /** One that was silent may have come back in a cut, where a stand-in's token is of no use. */
+  private boolean mayYetServeAtHome(URI server) {
+    return regions.regionOf(server) == null || (isAtHome(server) && regions.isSilentNow(server));
+  }
+
+  private boolean isUntriedAtHome(URI server) {
+    return isAtHome(server) && !regions.isSilentNow(server) && !tried.contains(server);
+  }
+
+  private CompletableFuture<Optional<Try>> retryOrChoose() {
+    List<URI> busy =
+        servers.stream()
+            .filter(
+                it ->
+                    isAtHome(it)
+                        && failures.get(it) instanceof NoAnswerException silence
+                        && silence.turnedAway())
+            .toList();
+    if (busy.isEmpty()
+        || retries == RETRIES_IF_TURNED_AWAY
+        || homeIsUp()
+        || servers.stream().anyMatch(this::isUntriedAtHome)) {
+      return completedFuture(choose());
+    }
+    retries++;
+    busy.forEach(tried::remove);
+    return CompletableFuture.supplyAsync(
+        this::choose, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
+  }
+
+  private boolean homeIsUp() {
+    return servers.stream()
+        .anyMatch(
+            it ->
+                isAtHome(it)
+                    && failures.get(it) instanceof ProblemException told
+                    && !DOWN.contains(told.problem().code()));
   }
 
   private Optional<Try> choose() {
@@ -78,7 +129,7 @@ final class MintRound implements Round {
             () ->
                 ask(
                     order.stream().filter(it -> !isAtHome(it) && !regions.isSilentNow(it)),
-                    !homeIsUp))
+                    !homeIsUp()))
         .or(() -> ask(order.stream().filter(it -> !askedToStandIn.contains(it)), false));
   }
 

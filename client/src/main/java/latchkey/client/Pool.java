@@ -11,11 +11,15 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
@@ -41,6 +45,9 @@ final class Pool {
   private static final int DIAL_TIMEOUT_MS = 3_000;
   private static final int HANDSHAKE_TIMEOUT_MS = 6_000;
   private static final int MAX_RESPONSE_BYTES = 1 << 30; // a whole inventory's diff
+
+  private static final Executor LOOK_UPS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("api-look-up").daemon().factory());
 
   private static final class Exchange {
     final Request request;
@@ -115,8 +122,22 @@ final class Pool {
     dispatch();
   }
 
+  /** A look-up may block for long, and the loop carries other servers' requests too. */
   private void dial() {
     dialling++;
+    var _ = CompletableFuture.runAsync(this::lookUp, LOOK_UPS);
+  }
+
+  private void lookUp() {
+    try {
+      InetAddress address = InetAddress.getAllByName(server.getHost())[0];
+      loop.execute(() -> connect(address));
+    } catch (UnknownHostException e) {
+      loop.execute(() -> dialFailed(e, false));
+    }
+  }
+
+  private void connect(InetAddress address) {
     int port = server.getPort() < 0 ? 443 : server.getPort();
     var connection = new ClientConnection(server, this::release);
     ChannelFuture connected =
@@ -125,7 +146,7 @@ final class Pool {
             .channel(NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, DIAL_TIMEOUT_MS)
             .handler(connection)
-            .connect(server.getHost(), port);
+            .connect(address, port);
     connected.addListener(
         _ -> {
           if (connected.isSuccess()) {
@@ -137,7 +158,7 @@ final class Pool {
   }
 
   private void secure(Channel channel, int port, ClientConnection connection) {
-    loop.schedule(connection::closeIfUnused, UNUSED_MS, TimeUnit.MILLISECONDS);
+    long connectedNanos = System.nanoTime();
     SslHandler handler = tls.newHandler(channel.alloc(), server.getHost(), port);
     handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
     if (urgent) {
@@ -159,6 +180,8 @@ final class Pool {
               }
               dialling--;
               open++;
+              long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - connectedNanos);
+              loop.schedule(connection::closeIfUnused, UNUSED_MS - ageMs, TimeUnit.MILLISECONDS);
               channel.closeFuture().addListener(_ -> closed(connection));
               release(connection);
             });

@@ -5,9 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.net.URI;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import latchkey.api.StatusReply;
 import latchkey.client.Transport.Request;
 import latchkey.client.Transport.Response;
@@ -30,6 +33,7 @@ final class RollCall {
   private final Transport transport;
   private final List<URI> servers;
   private final Regions regions;
+  private final Map<URI, CompletableFuture<?>> calls = new HashMap<>();
   private @Nullable CompletableFuture<Void> last;
   private long lastNanos;
 
@@ -43,14 +47,24 @@ final class RollCall {
   synchronized CompletableFuture<Void> take() {
     if (last == null || System.nanoTime() - lastNanos > EVERY_NANOS) {
       lastNanos = System.nanoTime();
-      last =
-          CompletableFuture.allOf(
-              servers.stream()
-                  .filter(it -> !regions.isSilentNow(it))
-                  .map(this::call)
-                  .toArray(CompletableFuture<?>[]::new));
+      last = callNow(servers.stream().filter(it -> !regions.isSilentNow(it)));
     }
     return last;
+  }
+
+  /** Asks these, however lately they were silent. It never fails. */
+  synchronized CompletableFuture<Void> callNow(Stream<URI> some) {
+    return CompletableFuture.allOf(
+        some.map(this::callUnderWay).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<?> callUnderWay(URI server) {
+    CompletableFuture<?> call = calls.get(server);
+    if (call == null || call.isDone()) {
+      call = call(server);
+      calls.put(server, call);
+    }
+    return call;
   }
 
   /** Sends a request, and notes whether its server was silent. */

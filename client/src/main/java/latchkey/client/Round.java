@@ -3,7 +3,7 @@ package latchkey.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.net.URI;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -18,11 +18,17 @@ interface Round {
   /** Empty once there is nobody left to ask. {@code last} is how the try before this one failed. */
   CompletableFuture<Optional<Try>> next(@Nullable RuntimeException last);
 
-  /** Each server once. */
+  /** Each server once. One that is found silent meanwhile goes last. */
   static Round inTurn(
-      List<URI> servers, Function<URI, CompletableFuture<Transport.Response>> send) {
-    var left = new ArrayDeque<>(servers);
+      List<URI> servers,
+      Regions regions,
+      Function<URI, CompletableFuture<Transport.Response>> send) {
+    var left = new ArrayList<>(servers);
     return _ ->
-        completedFuture(Optional.ofNullable(left.poll()).map(it -> new Try(it, send.apply(it))));
+        completedFuture(
+            regions.silentLast(left).stream()
+                .findFirst()
+                .filter(left::remove)
+                .map(it -> new Try(it, send.apply(it))));
   }
 }

@@ -94,6 +94,30 @@ class PythonClientIT {
   }
 
   @Test
+  void aJobsLogoutEndsWhatThisClientAndTheCommandMintedFrom() throws Exception {
+    String latchkey = Launcher.inShell(home);
+    String withNoKey = "env -u LATCHKEY_KEY " + latchkey;
+    station.succeed(latchkey + " login && " + latchkey + " token " + DEVICE);
+    assertThat(station.run("LATCHKEY_KEY= " + latchkey + " token " + DEVICE).output())
+        .contains("is blank");
+    assertThat(station.run(withNoKey + " logout").output())
+        .contains("Not signed out", "Give that key");
+    Sshd.script(home.resolve("log-out"), latchkey + " logout");
+
+    String output =
+        python(
+            """
+            import subprocess, time
+            before = client.token(device).user
+            subprocess.run("log-out", check=True)
+            time.sleep(2)
+            print("a new sign-in:", client.token(device).user != before)
+            """);
+
+    assertThat(output).contains("Signed out.", "a new sign-in: True");
+  }
+
+  @Test
   void refusalsHaveTheCodesOfTheApi() throws Exception {
     assertThat(python(refusalOf("client.token('nowhere')"))).isEqualTo("no_role\n");
     assertThat(python(refusalOf("latchkey.Client(key='wrong').token(device)")))
@@ -123,7 +147,8 @@ class PythonClientIT {
           netmiko(
               router,
               """
-              from netmiko import SCPConn
+              from netmiko import SCPConn, redispatch
+              redispatch(router, "cisco_xe")
               copy = SCPConn(router)
               copy.scp_transfer_file("image", "flash:image")
               copy.close()
