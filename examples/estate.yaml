@@ -13,7 +13,9 @@ roles:
       - &junos-terminal
         permit: set cli (screen-length|screen-width|complete-on-space) .*
       - &no-paging
-        permit: screen-length 0 temporary|environment no more|environment more false|environment console width [0-9]+|no page
+        permit: screen-length 0 temporary|screen-width [0-9]+|no page
+      - &sros-terminal
+        permit: (//)?environment (no more|more false|console width [0-9]+|command-completion space false)
       # Linux asks about each program of a pipeline. These take a pattern or a count, and no file.
       - permit: 'grep( -[iv]+)* [^ -][^ ]*|(head|tail)( -n)?( -?[0-9]+)?|wc( -l)?'
   # Reads configurations too. At privilege 15 it could write them over NETCONF on IOS-XE.
@@ -24,8 +26,9 @@ roles:
       - *terminal
       - *junos-terminal
       - *no-paging
+      - *sros-terminal
       - permit: admin (display-config|show configuration)( .*)?
-      - permit: more system:running-config|file type bootlog\.txt
+      - permit: more system:running-config|file (type|show) (bootlog\.txt|config\.dbg)
   # Does anything but restart or wipe a device.
   - name: maintainer
     privilege: 15

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
+from ansible.errors import AnsibleError
 from ansible.plugins.connection import ssh
 from ansible.utils.path import makedirs_safe, unfrackpath
 from ansible_collections.latchkey.tokens.plugins.plugin_utils.minting import Minting, digest
@@ -24,6 +25,22 @@ extends_documentation_fragment: [latchkey.tokens.options, latchkey.tokens.option
 
 _METHODS = b"PreferredAuthentications=keyboard-interactive,password"
 
+# If the shared connection gives it no session, ssh makes its own. These stop that one at the host's
+# key, before a login that has no token, and with words that say so.
+_NO_LOGIN = (
+    "BatchMode=yes",
+    "HostKeyAlias=latchkey-no-token",
+    "StrictHostKeyChecking=yes",
+    "NoHostAuthenticationForLocalhost=no",
+    "LogLevel=ERROR",
+)
+_TRIED_TO_LOG_IN = "host key is known for latchkey-no-token"
+
+
+def _with_options(cmd: list[bytes], *options: str) -> list[bytes]:
+    at = cmd.index(_METHODS)
+    return [*cmd[:at], *(word for it in options for word in (it.encode(), b"-o")), *cmd[at:]]
+
 
 def _control_path(socket_path: str) -> str:
     return f'ControlPath="{socket_path.replace("%", "%%")}"'
@@ -31,6 +48,8 @@ def _control_path(socket_path: str) -> str:
 
 class Connection(Minting, ssh.Connection):
     """Ansible starts ssh several times for a task. Only a start that will log in needs a token."""
+
+    _got_no_session = False
 
     def set_options(
         self, task_keys: Any = None, var_options: Any = None, direct: Any = None
@@ -61,17 +80,25 @@ class Connection(Minting, ssh.Connection):
     def _bare_run(self, cmd: list[bytes], *args: Any, **kwargs: Any) -> Any:
         """Each start of ssh, scp or sftp comes through here, and so does each retry."""
         with self._holding_shared_connection() as is_logged_in, self._holding_password_pipe():
-            if is_logged_in:
-                option = "BatchMode=yes"
-            else:
-                minted = self._mint()
-                self._note_shell(self._control_socket())
-                self.set_option("password", minted.token)
-                option = f'User="{minted.user}"'
-            at = cmd.index(_METHODS)
-            return super()._bare_run(
-                [*cmd[:at], option.encode(), b"-o", *cmd[at:]], *args, **kwargs
-            )
+            if is_logged_in and not self._got_no_session:
+                return self._run_shared(_with_options(cmd, *_NO_LOGIN), *args, **kwargs)
+            self._got_no_session = False
+            minted = self._mint()
+            self._note_shell(self._control_socket())
+            self.set_option("password", minted.token)
+            return super()._bare_run(_with_options(cmd, f'User="{minted.user}"'), *args, **kwargs)
+
+    def _run_shared(self, cmd: list[bytes], *args: Any, **kwargs: Any) -> Any:
+        try:
+            status, output, errors = super()._bare_run(cmd, *args, **kwargs)
+            if status == 0 or _TRIED_TO_LOG_IN.encode() not in errors:
+                return status, output, errors
+        except AnsibleError as error:
+            if _TRIED_TO_LOG_IN not in str(error):
+                raise
+        # The command has not run. After this error Ansible starts it once more.
+        self._got_no_session = True
+        raise ssh.AnsibleControlPersistBrokenPipeError("the shared connection gave no session")
 
     @contextmanager
     def _holding_password_pipe(self) -> Iterator[None]:

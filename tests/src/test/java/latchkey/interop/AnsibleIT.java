@@ -89,6 +89,25 @@ class AnsibleIT {
   }
 
   @Test
+  void aSharedConnectionThatGivesNoSessionBringsANewToken() throws Exception {
+    startHosts(1);
+    Path ssh =
+        Sshd.script(
+            home.resolve("breaks-the-shared-one"),
+            """
+            for socket in "$HOME"/.ansible/cp/*; do ssh -qF none -S "$socket" -O exit 127.0.0.1; rm -f "$socket"; done
+            exec ssh "$@"
+            """);
+    Files.writeString(
+        home.resolve("twice.yaml"),
+        "[{hosts: all, gather_facts: no, tasks: [{raw: show version}, {raw: show clock}]}]");
+
+    station.succeed(PLAY + "twice.yaml -c latchkey.tokens.ssh -e ansible_ssh_executable=" + ssh);
+
+    assertOneSignInAndLogins(2);
+  }
+
+  @Test
   void withNoSharedConnectionEachSshHasItsOwnToken() throws Exception {
     startHosts(1);
 
