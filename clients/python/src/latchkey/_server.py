@@ -6,7 +6,7 @@ import os
 import re
 import ssl
 import time
-from typing import Any
+from typing import Any, cast
 from urllib.parse import urlsplit
 
 from ._errors import ConfigurationError, NoAnswer, Refused, TurnedAway
@@ -67,7 +67,7 @@ class Server:
             connection = kept or self._connect(min(timeout_s, _CONNECT_S))
             try:
                 connection.sock.settimeout(timeout_s)
-                connection.sock.deadline = time.monotonic() + timeout_s
+                cast(SocketWithDeadline, connection.sock).deadline = time.monotonic() + timeout_s
                 connection.request("POST" if content else "GET", path, content, headers)
                 response = connection.getresponse()
                 reply = response.read(_MAX_REPLY_BYTES)

@@ -133,6 +133,7 @@ class UserCommandsIT {
     String script =
         """
         #!/bin/sh
+        unset LATCHKEY_KEY_PIPE # The mark is the admin's.
         mkdir "$0.marked" 2>/dev/null && %s %s %s --lab %s >/dev/null 2>&1 && sleep 6
         "$SSH_ASKPASS" "$2@box's password: " >"$0.password"
         echo "$2 $(cat "$0.password")"
