@@ -168,7 +168,7 @@ public final class Client {
   /** A server that failed may have spent the code, so the next one's refusal says nothing. */
   public CompletableFuture<Sso.ProofReply> proveSso(String attempt, String response) {
     Request request = toTheProvider("/v1/sso/proofs", new Sso.ProofRequest(attempt, response));
-    var doubt = new AtomicReference<RuntimeException>();
+    var doubt = new AtomicReference<@Nullable RuntimeException>();
     Consumer<RuntimeException> noteDoubt =
         failure -> {
           if (failure instanceof ProblemException told
