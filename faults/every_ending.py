@@ -84,7 +84,8 @@ class Case:
             named = self.silent["address"] + " " in said
             self.check("the report names the box that never asks", named, True)
             if self.place != "upstream":
-                self.check("it doubts an id", "No open login" in said, False)
+                doubted = [it for it in (self.user["id"], *self.tokens[:2]) if f"of {it} " in said]
+                self.check("the ids of open logins that it doubts", doubted, [])
         elif self.way == "nothing":
             said = lab.order("revoke", f"sign-in:{'0' * 16}:{name}")
             self.check("the report doubts a mistyped id", "No open login" in said, True)

@@ -25,6 +25,7 @@ import latchkey.store.Shard.Session;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a shard with login names says of commands, whatever its devices report. */
@@ -319,15 +320,17 @@ class LoginRightsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"198.51.100.1", "198.51.100.0/30"})
-  void aRevokedShellStaysSoWhenItsBoxReturnsToItsNetwork(String carved) {
+  @CsvSource({"198.51.100.1, true", "198.51.100.1, false", "198.51.100.0/30, true"})
+  void aRevokedShellStaysSoWhenItsBoxReturnsToItsNetwork(String carved, boolean closed) {
     Device network = shard.put("network", "198.51.100.0/24", Platform.EOS);
     Session stolen = shard.logIn("alice", network);
     shard.boxInNetwork = "198.51.100.200";
     Session neighbour = shard.logIn(stolen.signIn, network, JUMP_HOST);
     shard.put("carved", carved, Platform.EOS);
     shard.revoke(Subject.device("carved"));
-    shard.closeNamesOf(Subject.device("carved"));
+    if (closed) {
+      shard.closeNamesOf(Subject.device("carved"));
+    }
 
     shard.edit(new Edit.RemoveDevice("carved"));
     shard.restart();
@@ -369,5 +372,20 @@ class LoginRightsTest {
     }
     shard.revoke(shard.signIn("alice").subject());
     assertThat(shell.command()).contains(BARRED);
+  }
+
+  @Test
+  void aSwapOfAddressesRevivesNoLoggedOutShell() {
+    Device other = shard.put("other", "192.0.2.8", Platform.IOS);
+    Session ended = shard.logIn("alice", router);
+    shard.logIn("alice", other);
+    Session bobs = shard.logIn("bob", other);
+    shard.logOut(ended.signIn);
+
+    shard.put("router", "192.0.2.9", Platform.IOS);
+    Device heir = shard.put("other", "192.0.2.2", Platform.IOS);
+
+    assertThat(ended.movedTo(heir).command()).contains(BARRED);
+    assertThat(bobs.movedTo(heir).command()).isEmpty();
   }
 }

@@ -201,6 +201,9 @@ public final class NameRules {
       return retaggedAt(line.user(), line.device()) > redeemedAt && mayBeHitSince(line, redeemedAt);
     }
     boolean retiredSince = plainRetiredAt(line.user(), line.device()) > redeemedAt;
+    if (mayShareAPortWithALogout(token, line)) {
+      return true;
+    }
     if (retiredSince
         && (line.kind() == LineKind.SHARED ? mayBeHitSince(line, redeemedAt) : inDoubt)) {
       return true;
@@ -240,6 +243,18 @@ public final class NameRules {
         || Math.max(marks.horizon(), marks.newestOnLogins(line.user(), line.device())) > index
         || retirements.ofDevice(line.device()).retaggedAt() > index
         || retirements.era().retaggedAt() > index;
+  }
+
+  /** The record may have taken another box, on whose port a shell of this user's has logged out. */
+  private boolean mayShareAPortWithALogout(Minted token, Line line) {
+    Tenure tenure =
+        line.kind() == LineKind.OWN_PORT && view.estate().lineages().of(line.device()) != null
+            ? tenureOf(line)
+            : null;
+    return tenure != null
+        && tenure.takenAt() > token.mintIndex()
+        && isRecent(tenure.leftAt())
+        && marks.hasALogoutOf(line.user());
   }
 
   private boolean hasCrossed(String device) {

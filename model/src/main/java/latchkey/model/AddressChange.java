@@ -181,7 +181,10 @@ final class AddressChange {
    */
   private void inherit(Device heir, Retirement giver) {
     if (giver.retiredAt() > old.ofDevice(giver.name()).closedAt()) {
-      Retirements.change(devices, heir.name(), it -> it.retired(index));
+      // A network's lines name their boxes, so the tenure ends the sign-ins' shells on this one.
+      boolean byBox = keepsMarks && !heir.prefix().isHost() && !giver.name().isEmpty();
+      Retirements.change(
+          devices, heir.name(), it -> byBox ? it.withoutStandingNames(index) : it.retired(index));
     } else if (giver.retaggedAt() != 0) {
       Retirements.change(devices, heir.name(), it -> it.retagged(index));
     }

@@ -136,6 +136,11 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
     return loggedOutAt(signIn) != 0;
   }
 
+  /** Whether any of the principal's sign-ins has logged out since the horizon. */
+  public boolean hasALogoutOf(String principal) {
+    return credentials.indexOf(LOGOUT + ownerId(principal, "")) != 0;
+  }
+
   /** The index of its logout, or 0. Below feature level 5, only a job's sign-in can have one. */
   public long loggedOutAt(SignIn signIn) {
     return credentials.indexOf(LOGOUT + signIn.subject().id());
@@ -271,6 +276,9 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
     for (Mark mark : marks) {
       if (mark.subject().kind().isCredential()) {
         revoked.add((mark.kind() == Mark.Kind.LOGOUT ? LOGOUT : "") + mark.subject().id());
+        if (mark.kind() == Mark.Kind.LOGOUT && Feature.FINAL_ENDINGS.isOnAt(level)) {
+          revoked.add(LOGOUT + ownerId(mark.subject().principal(), ""));
+        }
       } else {
         String id = mark.subject().id();
         Standing old = Objects.requireNonNullElse(table.get(id), new Standing(id, 0, 0));

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.stream.Stream;
 import latchkey.feed.View;
 import latchkey.model.BoxLocks;
 import latchkey.model.Device;
@@ -24,6 +25,7 @@ import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A lock follows its box until somebody releases it. */
@@ -93,6 +95,18 @@ class BoxLocksTest {
 
     assertThatThrownBy(locks::checkEachKeepsToItsBoxes)
         .hasMessageContaining("Unlock device:carved");
+  }
+
+  @KnownIssue
+  @Test
+  void aThirtyThirdLockStandsBesideTheOthers() {
+    List<Long> locks = Stream.generate(() -> west.lock(subjectOf(ROUTER))).limit(33).toList();
+
+    locks.stream()
+        .filter(it -> !it.equals(locks.get(31)))
+        .forEach(it -> west.unlock(subjectOf(ROUTER), it));
+
+    assertThat(mintFor(ROUTER)).isEqualTo(DEVICE_LOCKED);
   }
 
   private void apply(Edit... edits) {

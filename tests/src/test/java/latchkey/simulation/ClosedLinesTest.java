@@ -10,8 +10,13 @@ import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
+import latchkey.model.Edit;
+import latchkey.model.Platform;
+import latchkey.model.Prefix;
 import latchkey.simulation.world.Listing;
 import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 
@@ -43,5 +48,30 @@ class ClosedLinesTest {
 
     assertThat(listing.closeAt(west.server()).await()).isEqualTo(CONFLICT);
     assertThat(west.closeLineOf(shell)).isEqualTo(DONE);
+  }
+
+  @InWorlds
+  void aStalledStepHoldsUpNoListingOfItsHost(long seed) {
+    var world = World.threeRegions(seed);
+    var east = world.region(EAST);
+    var receiver = world.layout().shardIn(EAST.number(), ROUTER.name());
+    var neighbour =
+        IntStream.range(0, 100)
+            .mapToObj(
+                it -> Population.device("core-" + it, Prefix.parse("10.9.1.1"), EAST, Platform.IOS))
+            .filter(it -> world.layout().homeOf(it).equals(receiver))
+            .findFirst()
+            .orElseThrow();
+    east.apply(new Edit.PutDevice(neighbour));
+    world.runFor(ofSeconds(2));
+    Shell shell = east.logIn(BACKUP, neighbour);
+    new Maintenance(world).stall(ROUTER, EAST, WEST);
+
+    Listing listing = Listing.of(shell.login(), east.server());
+
+    assertThat(listing.attempt().awaitYes().unanswered()).containsExactly("west");
+    Listing rest = listing.nextAt(east.server());
+    assertThat(rest.attempt().awaitYes().unanswered()).containsExactly("west");
+    assertThat(rest.hasTheLogin()).isTrue();
   }
 }

@@ -92,7 +92,17 @@ final class Lines {
     return revocations.mayKill(login.mint(), request.endedMs())
         || names.mayBeEnded(login, judge.redemptionViews(login).through(now))
         || mayLoseItsPort(login, request)
+        || mayMeetALogout(login, request)
         || judge.upgrade().mayEnd(login, now, request.endedMs());
+  }
+
+  /** Its record has taken another's address, where a shell of the same user may have logged out. */
+  private boolean mayMeetALogout(Login login, Attempt<?> request) {
+    return login.box().hasOwnPorts()
+        && inventory
+            .stepsIn(judge.views(login.mint().attempt()).through(judge.views(request)))
+            .anyMatch(step -> step.passesOn(request.source()))
+        && revocations.mayLogOut(login.principal(), request.endedMs());
   }
 
   /** On a port of its own, whatever revokes one login denies all that share the port. */

@@ -150,6 +150,11 @@ final class Revocations {
     return logout != null && logout.index <= index;
   }
 
+  boolean mayLogOut(String principal, long byMs) {
+    return logouts.values().stream()
+        .anyMatch(it -> it.mark.subject().principal().equals(principal) && it.sentMs <= byMs);
+  }
+
   /** When its logout was first sent, or NEVER. */
   long logoutMs(SignIn signIn) {
     SavedMark logout = logouts.get(signIn.subject());

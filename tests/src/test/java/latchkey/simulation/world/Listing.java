@@ -23,12 +23,21 @@ public record Listing(Login login, Device record, Attempt<Roster.Page> attempt) 
   }
 
   public static Listing of(Login login, Device record, Server server) {
+    return page(login, record, server, "");
+  }
+
+  /** The page after this one. */
+  public Listing nextAt(Server server) {
+    return page(login, record, server, attempt.value().next());
+  }
+
+  private static Listing page(Login login, Device record, Server server, String after) {
     var query = new LoginQuery(login.principal(), record.name(), false);
     return new Listing(
         login,
         record,
         server.ask(
-            broker -> broker.roster().list(ADMIN_CREDENTIAL, query, 0, "", LIMIT, "desk"),
+            broker -> broker.roster().list(ADMIN_CREDENTIAL, query, 0, after, LIMIT, "desk"),
             _ -> Outcome.DONE));
   }
 

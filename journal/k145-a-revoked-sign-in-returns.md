@@ -1,0 +1,26 @@
+# K145: a revoked sign-in can end good shells each day
+
+## Who found it
+
+A model tester of the core.
+
+## How it showed
+
+Once its mark was dropped, a revoked sign-in could revoke itself again. That retired its principal's standing name, and no admin could stop it.
+
+## The cause
+
+A sign-in of any age may revoke itself, since its shells may still be open. Nothing remembered that they had already been ended.
+
+## The fix
+
+A principal's `Retirement` keeps the epoch before which no sign-in has logged in since its names were retired. That is the index of a mark on the principal, or the horizon at a mark on one of its sign-ins or keys. Such a sign-in is refused once it is behind the horizon.
+
+## Tests
+
+`LogoutTest.butNotOnceARevocationHasComeAfterItsLastLogin`.
+
+## What it costs, and what was dropped
+
+It counts marks from level 6 on. A sign-in that was revoked by itself can still do it once more, unless its principal is revoked too. Ending that means keeping every revoked sign-in for good.
+Refusing every old sign-in would break `logout --revoke` after a weekend.

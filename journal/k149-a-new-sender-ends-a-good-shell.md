@@ -1,0 +1,26 @@
+# K149: a drain, a growth or a return disconnects a good shell
+
+## Who found it
+
+A model tester of regions.
+
+## How it showed
+
+A request with no session id, for a revoked login that had long gone, ended the same user's new shell on that port.
+
+## The cause
+
+A sender took lines that arrived in a move for ones that nobody had tried. A region that came back knew nothing of a stand-in's good login.
+
+## The fix
+
+While a move is under way, and for one pass after it, a sender treats new lines as after a take-over. Before a request with no id, it asks the other regions for a good login on the line from after the mark or the stop.
+
+## Tests
+
+`LedgerTest.norDoesOneToWhichTheLineHasMoved` and `aGoodLoginInAnotherRegionCountsOnlyIfItCameAfterTheMark`.
+
+## What it costs, and what was dropped
+
+Such a request waits a round trip, or 2 s for a silent region. If the revoked shell is in fact open beside the good one, and the device gave no session id, it stays listed as `unstoppable` until the good one ends.
+Setting the take-over flag again, as was suggested, would also have cancelled retries that this sender still owed.
