@@ -1,0 +1,65 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Population.ALICE;
+import static latchkey.simulation.world.Population.BOB;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import latchkey.model.Conditions;
+import latchkey.model.Edit;
+import latchkey.model.Grant;
+import latchkey.model.Platform;
+import latchkey.model.Prefix;
+import latchkey.model.Role;
+import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Outcome;
+import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+/** A grant's addresses are those that users log in from. */
+class FromAddressesTest {
+  private final World world = World.threeRegions(1);
+  private final Client west = world.region(WEST);
+
+  @KnownIssue
+  @Test
+  void aLinuxShellThatNamesNoAddressHasThatOfItsLogin() {
+    var inside = new Conditions(List.of(Prefix.parse("192.0.2.0/28")), 0, 0);
+    List<String> all = List.of("*");
+    west.apply(
+        new Edit.PutRole(new Role("nothing", 1, List.of())),
+        new Edit.PutRole(new Role("anything", 15, List.of(new Role.Rule(true, ".*")))),
+        new Edit.PutGrant(new Grant(Population.GRANT.name(), all, all, "nothing")),
+        new Edit.PutGrant(
+            new Grant(
+                "inside",
+                all,
+                all,
+                "anything",
+                List.of(),
+                List.of(),
+                List.of(),
+                inside,
+                Optional.empty(),
+                Optional.empty())));
+    world.runFor(ofSeconds(2));
+
+    assertThat(logIn(ALICE, "192.0.2.5").run("/bin/ls")).isEqualTo(Outcome.PERMITTED);
+    assertThat(logIn(BOB, "203.0.113.9").run("/bin/ls")).isEqualTo(Outcome.RULE);
+  }
+
+  private Shell logIn(String user, String address) {
+    var mint =
+        world
+            .history()
+            .mint(west.server(), west.signIn(user), Population.device(WEST, Platform.LINUX));
+    mint.attempt().awaitYes();
+    return west.open(world.history().shell(west.server(), mint, "ssh", address));
+  }
+}
