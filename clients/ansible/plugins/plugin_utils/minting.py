@@ -5,7 +5,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from ansible import constants
+from ansible.constants import DEFAULT_LOCAL_TMP
 from ansible.errors import AnsibleAuthenticationFailure, AnsibleConnectionFailure, AnsibleError
 from ansible.parsing.dataloader import DataLoader
 from ansible.plugins.connection import ConnectionBase
@@ -17,6 +17,9 @@ except ImportError:
     raise AnsibleError(
         "install Latchkey's Python package, clients/python, for the Python that runs Ansible"
     ) from None
+
+
+_ADDRESSING = [f"ansible_{of}{it}" for of in ("", "ssh_", "paramiko_") for it in ("host", "port")]
 
 
 def digest(*parts: object) -> str:
@@ -32,7 +35,7 @@ def _device_of_delegate(delegate: str, variables: dict[str, Any]) -> str:
 
     given = variables["ansible_delegated_vars"][delegate]
     meant = {**given, "inventory_hostname": delegate}
-    if any(value(it, given) != value(it, meant) for it in ("ansible_host", "ansible_ssh_host")):
+    if any(value(it, given) != value(it, meant) for it in _ADDRESSING):
         raise AnsibleError(
             f"The address of {delegate} depends on inventory_hostname, so a delegated task would"
             " take its token to another host. Use inventory_hostname_short"
@@ -60,7 +63,7 @@ class Minting(ConnectionBase):
         super().set_options(task_keys=task_keys, var_options=var_options, direct=direct)
         self._delegate = (task_keys or {}).get("delegate_to")
         if not self.get_option("latchkey_run_folder"):
-            self.set_option("latchkey_run_folder", constants.DEFAULT_LOCAL_TMP)
+            self.set_option("latchkey_run_folder", DEFAULT_LOCAL_TMP)
 
     def update_vars(self, variables: dict[str, Any]) -> None:
         """Ansible calls this for each task, after set_options, with all of the task's variables."""
