@@ -53,7 +53,10 @@ final class LoginSearch {
                 // In a cut, the step may long be done, and the line closed at its new home.
                 _ ->
                     core.lease.standing() == Standing.CURRENT
-                        ? reads.apply(drain.senderOf(drain.done())).read(line)
+                        ? core.failingAfter(
+                            Core.DEVICE_PATIENCE_MS - RECEIVER_FIRST_MS,
+                            Refusal.NO_STORE,
+                            reads.apply(drain.senderOf(drain.done())).read(line))
                         : atHome)
             .thenAccept(first::complete)
             .exceptionallyCompose(_ -> atHome.thenAccept(first::complete))
