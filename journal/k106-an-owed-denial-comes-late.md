@@ -25,12 +25,16 @@ Model testers of the core and of recorded runs found them. A paused, bursty or s
 ## What failed
 
 - **One round trip is not enough.** `revocation-woken-server-denies-after-three-seconds` runs the server for 0.1 s, with the shard 80 ms away. All five denials were still late.
-  So a woken server now also denies a plain name of another region, if a mark ended the login that it had there in the last 10 s. A new login on that port through another server looks the same, and we chose to deny.
+- **Denying such a plain name at once after a pause**, if a mark had ended its login of the last 10 s. The script then passed. But seed 217 of the simulation and a model tester both showed a good shell denied after one ordinary pause: it had logged in on that port through another server.
+  The late denial needs two stops and another region's device, so the new bug was the worse one, and we took this out.
 - **Repeating the shard's last denial while starved.** A model tester of the fix showed that it denied a new login on the same IOS port, 5 times of 5. It had not cured the starved script either, so it is gone.
 - **Denying every undated command after 0.1 s** was not built. Three devices in ten hold a connection, so each long pause would deny good commands. They get up to 0.5 s.
 - **Holding the device threads back until the lease has come** was not needed: 900 queued commands in each of eight pauses had no denial.
 
 ## What is left
+
+The first check of that script still fails for its IOS shells, which have plain names. The server cannot tell the revoked shell from a new login on its port until the shard answers.
+Still to try: send a doubted read without waiting for the lease, and warm that path up.
 
 `revocation-starved-server-is-silent-to-a-revoked-shell` still fails. With 2% of a CPU, 78 and 13 of 480 denials were in time, on a busy machine with 32 CPUs in sight.
 We read each thread's time in the second run. The compiler had 62 ms, the loop 26, and each device thread about 10. So had each idle thread, since the lab starves a process with signals, which wake them all.

@@ -50,10 +50,6 @@ public final class Pauses {
       return nextStopMs > 0 && hasJustWoken();
     }
 
-    public boolean hasJustPaused() {
-      return hasJustWoken() && lastStopMs >= PAUSE_MS;
-    }
-
     /** For bytes that came before others which have waited so long. They may have met a stop. */
     public long longestWaitMs(long waitedMs) {
       return burstMs > Math.max(waitedMs, LONGEST_BURST_MS)

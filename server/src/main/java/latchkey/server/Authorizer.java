@@ -142,17 +142,9 @@ public final class Authorizer {
   /** A denial that needs no shard, or null. A server may have no time to ask one. */
   private @Nullable Refusal knownAgainst(Asker asker, @Nullable String command) {
     Line line = asker.line();
-    DeadLines.Ended last = cache.lastMarkOn(line);
-    if (last != null && last.isFinal(line, core.view())) {
-      return last.reason();
-    }
-    if (last != null
-        && last.isFresh(core.loop.monotonicMs())
-        && !cache.mayKeep(line)
-        && pauses.read().hasJustPaused()) {
-      // Another stop may come before another region can answer.
-      readsOf(asker).refresh(line);
-      return last.reason();
+    Refusal last = cache.lastMarkOn(line);
+    if (last != null && DeadLines.isFinal(line, last, core.view())) {
+      return last;
     }
     Rights rights = command != null && core.lease.standing().serves() ? rightsOn(asker) : null;
     return rights != null && byRules(rights, command) instanceof Authorization.Deny(Refusal rule)

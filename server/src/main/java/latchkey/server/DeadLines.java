@@ -18,47 +18,32 @@ final class DeadLines {
   private static final Set<Refusal> BY_A_MARK =
       EnumSet.of(Refusal.REVOKED, Refusal.BARRED, Refusal.LOCKED, Refusal.DEVICE_LOCKED);
 
-  /** A line of another region is cached for about so long. */
-  private static final long FRESH_MS = 10_000;
-
-  /** A new login may have come since the shard was asked. */
-  record Ended(Refusal reason, long askedAtMs) {
-    /** Null unless the refusal is a mark's. */
-    static @Nullable Ended by(@Nullable Refusal refusal, long askedAtMs) {
-      return refusal != null && BY_A_MARK.contains(refusal) ? new Ended(refusal, askedAtMs) : null;
+  /** Whether no login can follow, since a tag that a mark has hit never returns. */
+  static boolean isFinal(Line line, Refusal reason, View view) {
+    LoginName name = line.loginName();
+    if (!name.isTagged() || view.names().isStanding(name, line.device())) {
+      return false;
     }
-
-    boolean isFresh(long nowMs) {
-      return nowMs - askedAtMs < FRESH_MS;
-    }
-
-    /** Whether no login can follow, since a tag that a mark has hit never returns. */
-    boolean isFinal(Line line, View view) {
-      LoginName name = line.loginName();
-      if (!name.isTagged() || view.names().isStanding(name, line.device())) {
-        return false;
-      }
-      // A lock that was only local may have been dropped, and then retired nothing.
-      return switch (reason) {
-        case LOCKED -> view.marks().lockOn(Subject.principal(line.user())) != 0;
-        case DEVICE_LOCKED -> view.marks().lockOn(Subject.device(line.device())) != 0;
-        default -> true;
-      };
-    }
+    // A lock that was only local may have been dropped, and then retired nothing.
+    return switch (reason) {
+      case LOCKED -> view.marks().lockOn(Subject.principal(line.user())) != 0;
+      case DEVICE_LOCKED -> view.marks().lockOn(Subject.device(line.device())) != 0;
+      default -> true;
+    };
   }
 
   /** The one that was asked about longest ago comes first. */
-  private final SequencedMap<Line, Ended> lines = new LinkedHashMap<>(16, 0.75f, true);
+  private final SequencedMap<Line, Refusal> lines = new LinkedHashMap<>(16, 0.75f, true);
 
-  synchronized void note(Line line, @Nullable Ended ended) {
-    if (ended == null) {
+  synchronized void note(Line line, @Nullable Refusal refusal) {
+    if (refusal == null || !BY_A_MARK.contains(refusal)) {
       lines.remove(line);
-    } else if (lines.put(line, ended) == null && lines.size() > MAX_LINES) {
+    } else if (lines.put(line, refusal) == null && lines.size() > MAX_LINES) {
       lines.pollFirstEntry();
     }
   }
 
-  synchronized @Nullable Ended get(Line line) {
+  synchronized @Nullable Refusal get(Line line) {
     return lines.get(line);
   }
 }

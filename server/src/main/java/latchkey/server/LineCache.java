@@ -11,6 +11,7 @@ import latchkey.model.Estate;
 import latchkey.model.Line;
 import latchkey.model.Minted;
 import latchkey.model.Prefix;
+import latchkey.model.Refusal;
 import latchkey.model.Rights;
 import latchkey.store.LineSummary;
 import latchkey.wire.Feature;
@@ -157,22 +158,22 @@ final class LineCache {
   }
 
   /** The mark that ended the line's last known login, or null. A newer login may have come. */
-  DeadLines.@Nullable Ended lastMarkOn(Line line) {
+  @Nullable Refusal lastMarkOn(Line line) {
     Entry entry = entries.get(line);
     return entry == null ? dead.get(line) : markOn(entry);
   }
 
   /** A view that is older than the shard's may have a lock that was lifted. */
-  private DeadLines.@Nullable Ended markOn(Entry entry) {
+  private @Nullable Refusal markOn(Entry entry) {
     Minted login = entry.login;
     View view = core.view();
     return login != null && view.index() > entry.markIndex
-        ? DeadLines.Ended.by(view.marks().revocationOf(login), entry.askedAtMs)
+        ? view.marks().revocationOf(login)
         : null;
   }
 
   void put(Line line, LineSummary summary, long askedAtMs) {
-    dead.note(line, DeadLines.Ended.by(summary.refusal().orElse(null), askedAtMs));
+    dead.note(line, summary.refusal().orElse(null));
     if (summary.refusal().isPresent() || line.isOverRadius() || isLocked(line)) {
       forget(line);
       return;
@@ -237,8 +238,7 @@ final class LineCache {
         && entry.markIndex >= core.mirror.touches().latest(line);
   }
 
-  /** Whether the line is at a shard of this region. */
-  boolean mayKeep(Line line) {
+  private boolean mayKeep(Line line) {
     Device device = core.view().estate().devices().get(line.device());
     return Feature.LOGIN_NAMES.isOnAt(core.mirror.level())
         && device != null

@@ -317,7 +317,8 @@ public final class RandomRun {
     History history = world.history();
     Server first = world.region(region).server();
     var onCall = history.signIn(first, world.code(Population.onCall(region), 0));
-    if (onCall.await() == Outcome.BAD_CREDENTIALS && world.firstLevel() < Level.NEWEST) {
+    if (onCall.await() == Outcome.BAD_CREDENTIALS
+        && !Feature.LOGIN_NAMES.isOnAt(world.firstLevel())) {
       // An upgrade may count the steps around it as spent for everyone.
       chance.runFor(2 * Totp.STEP_MS);
       onCall = history.signIn(first, world.code(Population.onCall(region), 0));
