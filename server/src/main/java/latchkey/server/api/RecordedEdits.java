@@ -10,7 +10,6 @@ import latchkey.api.ChangesRequest;
 import latchkey.api.Json;
 import latchkey.api.RecordKind;
 import latchkey.feed.View;
-import latchkey.model.Account;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
@@ -76,8 +75,9 @@ public record RecordedEdits(Keyring keyring, Layout layout, String standInSecret
   private static Stream<Edit> afterItsRemoval(Edit edit, Estate before) {
     return edit instanceof Edit.PutPrincipal(Principal it)
             && it.synced().filter(synced -> !synced.id().isEmpty()).isPresent()
-            && before.accounts().get(it.name()) instanceof Account old
-            && old.principal().synced().equals(it.synced())
+            && Optional.ofNullable(before.accounts().get(it.name()))
+                .flatMap(old -> old.principal().synced())
+                .equals(it.synced())
             && it.groups().isEmpty()
             && it.sso().isEmpty()
         ? Stream.of(new Edit.RemovePrincipal(it.name()), edit)
