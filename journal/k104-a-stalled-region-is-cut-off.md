@@ -19,7 +19,12 @@
 
 **Cost.** Each election of a witness makes its servers ask the directory a few questions. In a crowd one server in eight does. A server can now put deltas into its witness's log. It already holds the keyring, and so could sign in as any admin.
 
+## What is left
+
+A model that read this argument found it too wide. The marks are still lost if the servers were paused too, if the only running ones are not lookouts, or if a lookout restarts before its witness is back.
+A paused process's kernel still takes bytes, so a directory that pushed its marks could cure the first. That was not built. `LeaseEndsTest` has it as a known issue.
+
 ## What no design can decide
 
-Take two histories. In the first, every process of the region stops, a mark is saved, the region is cut off 3 s later, and its processes go on. In the second the cut comes before the mark. No process ran between the stop and the cut, and if the machines were off no packet is waiting either. So every disk, memory and clock in the region is the same. P7 demands a permit in the second, and so the first gets one.
+Take two histories. In the first, every machine of the region loses power, a mark is saved, the region is cut off 3 s later, and its machines start. In the second the cut comes before the mark. No process ran between the stop and the cut, and no packet is waiting. So every disk, memory and clock in the region is the same. P7 demands a permit in the second, and so the first gets one.
 The same holds for marks that the link had no time to carry. Only holding `saved` until every region has the mark would differ, and nobody outside can tell a stopped region from a cut one.

@@ -204,13 +204,15 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.Decide(long markIndex, StoreCommand.FromServer command) ->
           decide(caller, markIndex, command);
       case StoreRequest.ReadLines(long markIndex, List<Line> lines) ->
-          atIndex(markIndex, () -> completedFuture(liveAmong(lines, markIndex)));
+          forLines(markIndex, lines, () -> completedFuture(liveAmong(lines, markIndex)));
       case StoreRequest.ConfirmLines(
               StoreRequest.ReadLines(long markIndex, List<Line> lines),
               var ahead,
               long known) ->
-          atIndex(
-              markIndex, () -> knowing(known).thenCompose(_ -> confirm(lines, markIndex, ahead)));
+          forLines(
+              markIndex,
+              lines,
+              () -> knowing(known).thenCompose(_ -> confirm(lines, markIndex, ahead)));
       case StoreRequest.ReadNotices() -> completedFuture(state.noticed());
       case StoreRequest.FindToken(var hash) ->
           completedFuture(new StoreRequest.FoundToken(state.tokens.unspent(hash)));
@@ -494,6 +496,22 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     return sent.isEmpty() ? state.knowledge().forLogins() : state.mirror.view().withMarksOf(sent);
   }
 
+  /**
+   * Another region's server may be far ahead. For lines that stay where they are, notices will do.
+   */
+  private <T> CompletableFuture<T> forLines(
+      long markIndex, List<Line> lines, Supplier<CompletableFuture<T>> then) {
+    BooleanSupplier noticed =
+        () ->
+            Feature.NOTICES_EVERYWHERE.isOnAt(state.level())
+                && !ceiling.hasDiverged()
+                && state.mirror.known() >= markIndex
+                && lines.stream().noneMatch(it -> state.mirror.outlook().moves(it, markIndex()));
+    return progress
+        .await(() -> markIndex() >= markIndex || noticed.getAsBoolean(), CATCH_UP_MS)
+        .thenCompose(ready -> ready ? then.get() : failedFuture(behind()));
+  }
+
   private CompletableFuture<Void> knowing(long index) {
     return progress
         .await(() -> state.mirror.known() >= index, CATCH_UP_MS)
@@ -512,6 +530,10 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
                         .filter(_ -> !state.transfers.isElsewhere(line.device()))
                         .filter(summary -> state.drains.mayGive(line, summary))
                         .or(() -> state.drains.yesForOutgoing(line, by, nowMs))
+                        .filter(
+                            it ->
+                                markIndex <= state.mirror.index()
+                                    || !it.refusal().equals(Optional.of(Refusal.NO_LOGIN)))
                         .filter(_ -> !state.isMisnamed(line, markIndex)))
             .toList());
   }

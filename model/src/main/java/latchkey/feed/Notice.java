@@ -1,9 +1,11 @@
 package latchkey.feed;
 
 import java.util.List;
+import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Mark;
 import latchkey.model.Prefix;
+import latchkey.wire.Bytes;
 import latchkey.wire.Since;
 
 /**
@@ -11,7 +13,7 @@ import latchkey.wire.Since;
  *
  * @param marks written or implied
  * @param rules its edits of everything but devices
- * @param regrouped the devices whose groups it changes
+ * @param regrouped the devices whose groups it changes, or that lose a secret or gain a fallback
  * @param moved the devices that it removes or moves, or that lose an address to another
  * @param taken the addresses that networks lose to other records
  */
@@ -22,8 +24,23 @@ public record Notice(
     List<Groups> regrouped,
     List<String> moved,
     @Since(6) List<Prefix> taken) {
-  /** All the groups that a device is then in. */
-  public record Groups(String device, List<String> groups) {}
+  /**
+   * All the groups that a device is then in.
+   *
+   * @param sealedSecrets all that it then has, or empty if it has lost none
+   * @param gainsAFallback it may from then on run a command that gets an error
+   */
+  public record Groups(
+      String device,
+      List<String> groups,
+      @Since(6) List<Bytes> sealedSecrets,
+      @Since(6) boolean gainsAFallback) {
+    Device appliedTo(Device old) {
+      Device next = old.withGroups(groups);
+      next = sealedSecrets.isEmpty() ? next : next.withSecrets(sealedSecrets);
+      return gainsAFallback ? next.withAFallback() : next;
+    }
+  }
 
   static Notice of(long index, List<Mark> marks) {
     return new Notice(index, marks, List.of(), List.of(), List.of(), List.of());

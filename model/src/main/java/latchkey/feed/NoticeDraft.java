@@ -76,11 +76,17 @@ final class NoticeDraft {
         && Place.of(old).equals(Place.of(device))
         && old.addresses().equals(device.addresses())
         && old.upstream().equals(device.upstream())) {
+      // Only a server can tell whether a secret that is sealed anew is the same.
+      boolean losesASecret = !device.sealedSecrets().containsAll(old.sealedSecrets());
+      var change =
+          new Notice.Groups(
+              device.name(),
+              device.groups(),
+              losesASecret ? device.sealedSecrets() : List.of(),
+              old.noFallback() && !device.noFallback());
       // A grant that goes ahead may name a group that the device has only just joined.
-      if (exact
-          ? !device.groups().equals(old.groups())
-          : !device.groups().containsAll(old.groups())) {
-        regrouped.add(new Notice.Groups(device.name(), device.groups()));
+      if (exact ? !change.appliedTo(old).equals(old) : !device.groups().containsAll(old.groups())) {
+        regrouped.add(change);
       }
       return;
     }

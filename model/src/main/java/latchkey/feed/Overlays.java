@@ -1,6 +1,7 @@
 package latchkey.feed;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import latchkey.model.Device;
 import latchkey.model.Edit;
@@ -99,12 +100,15 @@ final class Overlays {
 
   private static Estate withRules(Estate base, List<Notice> notices) {
     var editor = new EstateEditor(base);
+    var edited = new HashMap<String, Device>();
     for (Notice notice : notices) {
       notice.rules().stream().filter(edit -> fits(edit, base)).forEach(editor::apply);
       for (Notice.Groups it : notice.regrouped()) {
-        Device device = base.devices().get(it.device());
+        Device device = edited.getOrDefault(it.device(), base.devices().get(it.device()));
         if (device != null) {
-          editor.apply(new Edit.PutDevice(device.withGroups(it.groups())));
+          Device next = it.appliedTo(device);
+          edited.put(next.name(), next);
+          editor.apply(new Edit.PutDevice(next));
         }
       }
       // What a removal takes with it is settled before a later change adds the record again.

@@ -103,7 +103,22 @@ public record Device(
         upstream);
   }
 
-  Device withSecrets(List<Bytes> sealed) {
+  public Device withAFallback() {
+    return new Device(
+        name,
+        prefix,
+        platform,
+        region,
+        groups,
+        sealedSecrets,
+        requiresMessageAuthenticator,
+        disconnectPort,
+        false,
+        otherAddresses,
+        upstream);
+  }
+
+  public Device withSecrets(List<Bytes> sealed) {
     return new Device(
         name,
         prefix,

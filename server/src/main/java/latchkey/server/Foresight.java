@@ -8,8 +8,11 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import latchkey.feed.Knowledge;
 import latchkey.feed.Outlook;
+import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Line;
+import latchkey.model.LineKind;
+import latchkey.model.LoginName;
 import latchkey.model.Occasion;
 import latchkey.model.Policy;
 import latchkey.model.Refusal;
@@ -104,6 +107,31 @@ final class Foresight {
     if (refusal != null || awaits(device)) {
       throw new Refused(refusal != null ? refusal : Refusal.NO_STORE);
     }
+  }
+
+  /**
+   * A shard of this region dates and names a token by its view. Throws {@link Refused} if a notice
+   * has already ended such a token, so that its client tries again.
+   */
+  void checkOffer(LoginName name, Device device) {
+    Knowledge known = knowledge.get();
+    if (known.isWhole()) {
+      return;
+    }
+    boolean sharesItsFate = device.platform().lineKind() == LineKind.SHARED && !name.isOfASignIn();
+    if (known.outlook().marks().newestOnEveryLogin("", device.name()) > known.view().index()
+        || (sharesItsFate && retiresTheStandingName(name, device))) {
+      throw new Refused(
+          Refusal.NO_STORE, "The device's region is catching up with a revocation. Try again.");
+    }
+  }
+
+  /** Whether a notice has retired the standing name that the view gives this user. */
+  boolean retiresTheStandingName(LoginName name, Device device) {
+    Knowledge known = knowledge.get();
+    return !known.isWhole()
+        && known.outlook().marks().newestOnLogins(name.principal(), device.name())
+            > known.view().index();
   }
 
   /**

@@ -50,9 +50,9 @@ final class LoginSearch {
     var _ =
         core.failingAfter(RECEIVER_FIRST_MS, Refusal.NO_STORE, atHome.copy())
             .exceptionallyCompose(
-                // In a cut, the step may long be done, and the line closed at its new home.
+                // In a cut or a catch-up, the step may be done, and the line closed since.
                 _ ->
-                    core.lease.standing() == Standing.CURRENT
+                    core.lease.standing() == Standing.CURRENT && core.knowledge().isWhole()
                         ? core.failingAfter(
                             Core.DEVICE_PATIENCE_MS - RECEIVER_FIRST_MS,
                             Refusal.NO_STORE,

@@ -212,6 +212,14 @@ public final class Mints {
               issued -> {
                 var name = new LoginName(signIn.principal(), issued.number());
                 String user = core.userNames.spell(name, device.platform());
+                boolean isNear = home.region() == layout.indexOf(core.around.self().region());
+                if (isNear) {
+                  core.foresight.checkOffer(name, device);
+                }
+                boolean hasNoOther =
+                    standIn.isPresent()
+                        || (name.isOfASignIn()
+                            && core.foresight.retiresTheStandingName(name, device));
                 CompletableFuture<?> kept =
                     Stake.GRANT.record(core, issued.deposited(), "mint", record);
                 return new Issue(
@@ -220,7 +228,7 @@ public final class Mints {
                         id,
                         user,
                         issued.expiresAtMs(),
-                        standIn.isEmpty() ? standingUser(name, device) : user,
+                        hasNoOther ? user : standingUser(name, device),
                         standIn.map(it -> layout.nameOf(it.region())).orElse("")),
                     issued.deposited()
                         ? depositor.settleAfter(StoreCommand.Mint.depositId(serial), kept)

@@ -103,7 +103,7 @@ final class Naming {
 
   /** Refuses a request whose key its box's record no longer takes. Read the lease first. */
   void requireProven(Asker asker) {
-    Device record = core.view().estate().deviceAt(asker.address());
+    Device record = core.knowledge().estate().deviceAt(asker.address());
     if (record != null && !asker.provenFor().test(record)) {
       throw new Refused(Refusal.INVALID, "The device's record no longer takes this key.");
     }

@@ -83,7 +83,7 @@ final class SessionReports {
   private void sort() {
     for (Report report : takeDue()) {
       Asker asker = report.asker();
-      Device record = core.view().estate().deviceAt(asker.address());
+      Device record = core.knowledge().estate().deviceAt(asker.address());
       if (record != null && asker.provenFor().test(record)) {
         post(
             new Report(

@@ -20,6 +20,8 @@ import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
 
 /** P6 where a lease is about to end, or has been outlived unnoticed. */
 class LeaseEndsTest {
@@ -40,6 +42,7 @@ class LeaseEndsTest {
     world.runFor(ofSeconds(2));
 
     world.cutOff(WEST);
+    world.directory().get(WEST.number()).kill();
     members.forEach(it -> it.process().resume());
 
     for (int tries = 0; tries < 60; tries++) {
@@ -118,6 +121,23 @@ class LeaseEndsTest {
     world.leaderOf(world.witness(WEST)).machine().setClockError(60_000);
 
     assertThat(shell.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  @KnownIssue
+  @Test
+  void marksHoldTooIfTheServersStoodStillWithTheMembers() {
+    logIn(1);
+    world.nodes(WEST).forEach(it -> it.process().pause());
+    world.runFor(ofSeconds(6));
+    world.region(EAST).revoke(shell);
+    world.runFor(ofSeconds(2));
+
+    world.cutOff(WEST);
+    world.directory().get(WEST.number()).kill();
+    world.nodes(WEST).forEach(it -> it.process().resume());
+    world.runFor(ofSeconds(6));
+
+    assertThat(shell.run(COMMAND)).isNotEqualTo(PERMITTED);
   }
 
   private void logIn(long seed) {

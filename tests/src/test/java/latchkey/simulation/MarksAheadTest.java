@@ -360,6 +360,17 @@ class MarksAheadTest {
     assertStillBehind();
   }
 
+  @Test
+  void otherRegionsStillServeItsShellsAndNoDeadTokenIsGivenOut() {
+    Shell shell = west.logIn(MONITOR, ROUTER);
+
+    healAfter(() -> east.revoke(Subject.device(SWITCH.name())));
+
+    assertThat(east.run(shell, COMMAND)).isEqualTo(PERMITTED);
+    assertThat(west.tryMint(west.signIn(MONITOR), SWITCH)).isEqualTo(Outcome.NO_STORE);
+    assertStillBehind();
+  }
+
   @KnownIssue
   @Test
   void aRenamedDeviceNeedNotWaitForItsEdit() {

@@ -13,6 +13,7 @@ import latchkey.feed.Knowledge;
 import latchkey.feed.Mirror;
 import latchkey.feed.Notices;
 import latchkey.feed.PackedNotices;
+import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Grant;
 import latchkey.model.LocalLocks;
@@ -68,6 +69,20 @@ class NoticesTest {
         new Delta.Edited(List.of(new Edit.PutPrincipal(principal), new Edit.PutGrant(own))));
 
     assertThat(told().estate().policy().grants()).containsEntry("own", own);
+  }
+
+  @Test
+  void aReplacedSecretStaysReplacedThroughALaterChangeOfGroups() {
+    Device replaced =
+        Population.ROUTER.withSecrets(
+            Population.device("other", EAST, Platform.EOS, 20).sealedSecrets());
+    Device regrouped = replaced.withGroups(List.of("new"));
+    behind.jumpTo(directory.view());
+
+    directory.step(new Delta.Edited(List.of(new Edit.PutDevice(replaced))));
+    directory.step(new Delta.Edited(List.of(new Edit.PutDevice(regrouped))));
+
+    assertThat(told().estate().deviceAt(regrouped.prefix())).isEqualTo(regrouped);
   }
 
   private PackedNotices packed() {

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import latchkey.feed.Knowledge;
 import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Keyring;
@@ -19,7 +21,7 @@ import latchkey.server.Broker;
 import latchkey.server.metrics.RequestMetrics;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the sender of each packet in the broker's current view. */
+/** Finds the sender of each packet by all that the broker knows. */
 abstract sealed class Inventory<D extends KnownDevice> {
   static final class OverTacacs extends Inventory<TacacsDevice> implements latchkey.tacacs.Clients {
     private final Pauses pauses;
@@ -104,7 +106,7 @@ abstract sealed class Inventory<D extends KnownDevice> {
   }
 
   public @Nullable D at(InetAddress address) {
-    Estate estate = broker.view().estate();
+    Estate estate = broker.knowledge().estate();
     Found<D> known = found;
     if (!known.estate().refersTo(estate) || known.byAddress().size() >= MAX_FOUND) {
       known = new Found<>(estate);
@@ -135,7 +137,13 @@ abstract sealed class Inventory<D extends KnownDevice> {
   }
 
   public List<byte[]> formerKeysAt(InetAddress address) {
-    return broker.view().estate().lineages().keys().at(Prefix.of(address)).stream()
+    Knowledge known = broker.knowledge();
+    Estate estate = known.view().estate();
+    Prefix host = Prefix.of(address);
+    Device outdated = known.isWhole() ? null : estate.deviceAt(host);
+    return Stream.concat(
+            Stream.ofNullable(outdated).flatMap(it -> it.sealedSecrets().stream()),
+            estate.lineages().keys().at(host).stream())
         .flatMap(it -> broker.keyring().open(Keyring.Purpose.DEVICE_SECRET, it).stream())
         .toList();
   }

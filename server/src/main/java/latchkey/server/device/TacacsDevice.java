@@ -81,7 +81,7 @@ final class TacacsDevice extends KnownDevice implements Client {
 
   @Override
   public boolean isCurrent() {
-    return foundIn.refersTo(broker.view().estate());
+    return foundIn.refersTo(broker.knowledge().estate());
   }
 
   @Override

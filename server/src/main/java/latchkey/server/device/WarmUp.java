@@ -136,7 +136,7 @@ public final class WarmUp implements Clients {
         Platforms.SHIPPED.of(device),
         device.prefix(),
         List.of(key),
-        new WeakReference<>(broker.view().estate()));
+        new WeakReference<>(broker.knowledge().estate()));
   }
 
   @Override
