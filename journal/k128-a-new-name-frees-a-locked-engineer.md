@@ -6,6 +6,8 @@
 
 **Fix.** A sync gives no new name or identity to a person whose id or subject is, or was, that of a name which may be locked. The witness passes a local lock on to the new name, as it does for a box, and both locks are then saved. The directory refuses a proof whose identity was given up since the attempt began. All but the mover need level 6.
 
+A model tester of the fixes then restored a directory from before an engineer was added. A late witness brought the lock back, but not whom it was for. It now sends those keys too (`aLateWitnessSaysWhomItsLockIsFor`).
+
 **What is left.** A model tester of the upgrade removed a locked record under 0.5.0, and a later sync brought its id back under a new name. Take two histories in which the removed `ann` had the id 1 or the id 2. Their states are equal, and a sync of id 1 must be refused in one and taken in the other. Only the audit log tells them apart, while it still has the removal. A sync does not read it.
 
 **Tests.** `SyncPlanTest.aLockHoldsThroughAnotherJobANewIdAndARemoval`, and in `SingleSignOnTest`, `aRenameRevivesNoProof` and `aLocalLockFollowsARenameThatItsRegionHadNotHeardOf`.

@@ -17,6 +17,7 @@ import latchkey.model.Account;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
+import latchkey.model.FormerNames;
 import latchkey.model.Mark;
 import latchkey.model.Marks;
 import latchkey.model.Names;
@@ -62,13 +63,16 @@ record LateDenials(
   /**
    * @param locks those among the marks, with their indexes
    * @param retired the principals and devices whose old passwords no upstream may be asked about
+   * @param holders whom the locks are meant for
    */
-  record Exact(List<Marks.Lock> locks, List<Subject> retired) {
+  record Exact(List<Marks.Lock> locks, List<Subject> retired, List<FormerNames.Holder> holders) {
     /** An old password is no credential of Latchkey's, so only its retired name keeps it out. */
     static Exact of(Marks marks, long since, Stream<Subject> retired, Estate estate) {
+      List<Marks.Lock> locks = Restore.locksAfter(since, marks).toList();
       return new Exact(
-          Restore.locksAfter(since, marks).toList(),
-          estate.upstreams().isEmpty() ? List.of() : retired.toList());
+          locks,
+          estate.upstreams().isEmpty() ? List.of() : retired.toList(),
+          marks.formerNames().under(locks, estate));
     }
   }
 
@@ -128,7 +132,7 @@ record LateDenials(
               true,
               List.of(),
               Optional.empty(),
-              exact.map(_ -> new Exact(List.of(), List.of()))));
+              exact.map(_ -> new Exact(List.of(), List.of(), List.of()))));
     }
     pieces.add(
         new LateDenials(
@@ -194,7 +198,11 @@ record LateDenials(
     retired.forEach(it -> lines.add("retire the plain names of " + it.id()));
     if (Feature.CAUTIOUS_RESTORES.isOnAt(mirror.level())) {
       mirror.step(
-          new Delta.Lost(lostAddresses(prints), more ? new long[0] : new long[] {index}, retired));
+          new Delta.Lost(
+              lostAddresses(prints),
+              more ? new long[0] : new long[] {index},
+              retired,
+              exact.map(Exact::holders).orElse(List.of())));
     }
     return lines;
   }

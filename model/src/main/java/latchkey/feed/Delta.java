@@ -3,6 +3,7 @@ package latchkey.feed;
 import java.util.List;
 import latchkey.model.Drains;
 import latchkey.model.Edit;
+import latchkey.model.FormerNames;
 import latchkey.model.Growth;
 import latchkey.model.LostHistory;
 import latchkey.model.Mark;
@@ -43,12 +44,17 @@ public sealed interface Delta {
    * Adds to the view's {@link LostHistory}.
    *
    * @param retired the principals and devices whose plain names that history retired
+   * @param locked whom its locks were meant for
    */
   @Since(4)
-  record Lost(List<Prefix> addresses, long[] kept, @Since(6) List<Subject> retired)
+  record Lost(
+      List<Prefix> addresses,
+      long[] kept,
+      @Since(6) List<Subject> retired,
+      @Since(6) List<FormerNames.Holder> locked)
       implements Delta {
     public Lost(List<Prefix> addresses, long... kept) {
-      this(addresses, kept, List.of());
+      this(addresses, kept, List.of(), List.of());
     }
   }
 

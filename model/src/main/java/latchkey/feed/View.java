@@ -207,7 +207,10 @@ public record View(
       }
       case Delta.Staged(long bulk, List<Edit> edits) -> step(estate, List.of(), with(bulk, edits));
       case Delta.SwitchedOn(long bulk) -> edited(drafts.finish(this, bulk), without(bulk));
-      case Delta.Grown _, Delta.Lost _, Delta.Closed _, Delta.Drained _, Delta.Salted _ ->
+      case Delta.Lost more ->
+          new View(index, level, estate, marks.withNotesOn(more.locked(), index + 1), staged)
+              .step(estate, List.of(), staged);
+      case Delta.Grown _, Delta.Closed _, Delta.Drained _, Delta.Salted _ ->
           step(estate, List.of(), staged);
       case Delta.Discarded(long bulk) -> step(estate, List.of(), without(bulk));
       case Delta.HorizonMoved(long horizon) ->

@@ -1,11 +1,15 @@
 package latchkey.model;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import latchkey.wire.Since;
 
 /**
  * Who has given up which name. A mark is on a name, and these notes lead from it to the person.
@@ -15,6 +19,14 @@ import java.util.stream.Stream;
 public record FormerNames(Marks marks) {
   /** A principal that had this {@link #keysOf key} left the name at this index. */
   public record Note(String name, String key, long index) {}
+
+  /** One key of the person who has or had a name. */
+  @Since(6)
+  public record Holder(String name, String key) {
+    String id() {
+      return LEFT + name + ':' + key;
+    }
+  }
 
   /** No subject's id starts so. */
   private static final String LEFT = "left:";
@@ -27,10 +39,36 @@ public record FormerNames(Marks marks) {
         .toList();
   }
 
-  /** The ids of the notes on a principal that leaves its name. One has no key. */
-  static Stream<String> idsFor(Principal left) {
-    return Stream.concat(Stream.of(""), keysOf(left.synced(), left.sso()).stream())
-        .map(key -> LEFT + left.name() + ':' + key);
+  /** The notes on a principal that leaves its name. One has no key. */
+  static Stream<Holder> leaving(Principal left) {
+    return Stream.concat(Stream.of(new Holder(left.name(), "")), holding(left));
+  }
+
+  private static Stream<Holder> holding(Principal person) {
+    return keysOf(person.synced(), person.sso()).stream()
+        .map(key -> new Holder(person.name(), key));
+  }
+
+  /** Whom these locks are meant for, in a fixed order, for a directory that has lost that. */
+  public List<Holder> under(List<Marks.Lock> locks, Estate estate) {
+    Set<String> names =
+        locks.stream()
+            .map(Marks.Lock::subject)
+            .filter(it -> it.kind() == Subject.Kind.PRINCIPAL)
+            .map(Subject::principal)
+            .collect(toSet());
+    Stream<Holder> present =
+        names.stream()
+            .flatMap(it -> Optional.ofNullable(estate.accounts().get(it)).stream())
+            .flatMap(it -> holding(it.principal()));
+    Stream<Holder> former =
+        notes()
+            .filter(it -> names.contains(it.name()) && !it.key().isEmpty())
+            .map(it -> new Holder(it.name(), it.key()));
+    return Stream.concat(present, former)
+        .distinct()
+        .sorted(Comparator.comparing(Holder::id))
+        .toList();
   }
 
   /** The index at which the name last lost its holder, or 0 if that is not remembered. */

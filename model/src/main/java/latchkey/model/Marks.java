@@ -309,13 +309,15 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
 
   /** Notes that these principals have left their names. See {@link FormerNames}. */
   public Marks withLeft(List<Principal> left, long index) {
-    if (left.isEmpty()) {
+    return withNotesOn(left.stream().flatMap(FormerNames::leaving).toList(), index);
+  }
+
+  public Marks withNotesOn(List<FormerNames.Holder> holders, long index) {
+    if (holders.isEmpty()) {
       return this;
     }
     var table = standings.edit();
-    left.stream()
-        .flatMap(FormerNames::idsFor)
-        .forEach(id -> table.put(id, new Standing(id, index, 0)));
+    holders.forEach(it -> table.put(it.id(), new Standing(it.id(), index, 0)));
     return new Marks(horizon, table.done(), credentials);
   }
 

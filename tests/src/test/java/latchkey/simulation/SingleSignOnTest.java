@@ -208,6 +208,26 @@ class SingleSignOnTest {
     assertThat(judged.apply("e-2")).isEqualTo(Refusal.NO_LEASE);
   }
 
+  @Test
+  void aLateWitnessSaysWhomItsLockIsFor() {
+    var world = World.threeRegions(1);
+    var west = world.region(WEST);
+    var recovery = new Recovery(west.server());
+    var backup = recovery.backUp();
+    west.apply(engineer(ERIN, "e-1"));
+    west.lock(Subject.principal(ERIN));
+    world.runFor(ofSeconds(2));
+    world.directory().forEach(member -> member.wipe());
+
+    recovery.restoreAlone(backup, world.directory());
+    world.runFor(ofSeconds(30));
+
+    View view = west.server().view();
+    assertThat(view.marks().lockOn(Subject.principal(ERIN))).isPositive();
+    assertThat(view.marks().formerNames().notes())
+        .anyMatch(it -> it.name().equals(ERIN) && it.key().endsWith("e-1"));
+  }
+
   private static String adminAt(Server server) {
     View view = server.view();
     return new SignIn("admin", 1, 0, view.index(), Long.MAX_VALUE, view.saltAt(view.index()))
