@@ -12,7 +12,7 @@ Missing cells were taken for empty ones.
 
 ## The fix
 
-A last row with fewer cells than the header and no line end refuses the file. Other short rows stay legal: editors trim trailing tabs, and a cut leaves no line end.
+A last row with fewer cells than the header and no line end refuses the file. Other short rows stayed legal, since editors trim trailing tabs, until [one leaked a secret](n-csv-rows-that-are-misread.md).
 
 ## The cost, and what is left
 

@@ -9,6 +9,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 import unittest
 from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -69,7 +70,13 @@ class ClientTest(unittest.TestCase):
                 if reply.get("code") in ("throttled", "overloaded"):
                     self.send_header("Retry-After", "2")
                 self.end_headers()
-                self.wfile.write(content)
+                if "drips" not in reply:
+                    self.wfile.write(content)
+                    return
+                with suppress(OSError):
+                    for byte in content:
+                        self.wfile.write(bytes([byte]))
+                        time.sleep(0.1)
 
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         tls.load_cert_chain(self.home / "ca.pem", self.home / "key.pem")
@@ -176,6 +183,16 @@ class ClientTest(unittest.TestCase):
             Client([self.serve("east", NO_WEST, NO_WEST), west]).token("core")
         self.assertGreaterEqual(sleep.call_args.args[0], 2)
         self.assertEqual(self.mints, ["east", "west", "east", "west"])
+
+    def test_a_reply_that_drips_is_given_up(self) -> None:
+        with self.assertRaisesRegex(NoAnswer, "timed out"):
+            Client(self.serve("west", {**MINTED, "drips": True})).token("core")
+
+    def test_a_key_in_the_wrong_place_is_not_quoted(self) -> None:
+        for arguments in ["a-key"], ["https://127.0.0.1", "a-key"]:
+            with self.assertRaises(ConfigurationError) as raised:
+                Client(*arguments)
+            self.assertNotIn("a-key", str(raised.exception))
 
     def test_a_foreign_reply_is_no_answer(self) -> None:
         with self.assertRaisesRegex(NoAnswer, "not this API's"):

@@ -1,5 +1,6 @@
 package latchkey.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
@@ -47,11 +48,13 @@ final class JobSignIns {
   }
 
   /** Whether the key that made this sign-in has others here, which only that key can end. */
-  static boolean hasOthersBeside(Path home, SignInReply signIn) throws IOException {
+  static boolean hasOthersBeside(Path home, SignInReply signIn, boolean toRevoke)
+      throws IOException {
     for (Path ofAKey : list(home, FOLDER + "*")) {
       Path login = ofAKey.resolve(LAST_LOGIN);
       if (Files.exists(login) && Files.readString(login).equals(signIn.id())) {
-        return !list(ofAKey, NOT_ENDED).isEmpty();
+        return !list(ofAKey, NOT_ENDED).isEmpty()
+            || (toRevoke && !list(ofAKey, "*" + LOGGED_OUT).isEmpty());
       }
     }
     return false;
@@ -93,6 +96,17 @@ final class JobSignIns {
       files.add(shared);
     }
     return read(files);
+  }
+
+  /** The credential that the Python client of an earlier release has kept with no note. */
+  Optional<String> unnoted() throws IOException {
+    return Files.exists(sharedByPython)
+        ? Files.readString(sharedByPython, ISO_8859_1)
+            .lines()
+            .findFirst()
+            .filter(
+                it -> it.matches("[!-~]+") && !Files.exists(folder.resolve(nameFor(it) + PLAIN)))
+        : Optional.empty();
   }
 
   /** Those of the last logout. All that they can still do is revoke themselves. */

@@ -5,6 +5,8 @@ import static java.util.Comparator.comparing;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,8 +19,10 @@ import latchkey.api.MarksRequest;
 import latchkey.api.Outcome;
 import latchkey.api.SignInReply;
 import latchkey.api.SubjectKind;
+import latchkey.api.WhoamiReply;
 import latchkey.client.Client;
 import latchkey.client.ProblemException;
+import latchkey.config.SecretFile;
 import latchkey.model.Refusal;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,6 +48,8 @@ final class LogoutCommand implements Callable<Integer> {
 
   private static final String NEEDS_THE_KEY =
       "the job has also minted with its key, and those logins go on. Give that key by --key-file or LATCHKEY_KEY";
+
+  private static final Duration LOGINS_OUTLIVE = Duration.ofDays(1);
 
   private static final Set<String> ALREADY_DEAD =
       Set.of(Refusal.REVOKED.code(), Refusal.LOCKED.code());
@@ -73,6 +79,8 @@ final class LogoutCommand implements Callable<Integer> {
     var ofTheKey = new LinkedHashSet<SignInReply>();
     if (job != null) {
       ofTheKey.addAll(job.notEnded());
+      Optional<String> unnoted = job.unnoted();
+      ofTheKey.addAll(unnoted.isPresent() ? lookUp(unnoted.get()) : List.of());
       ofTheKey.addAll(revoke ? job.loggedOut() : List.of());
     }
     Optional<SavedSignIn> saved = SavedSignIn.load();
@@ -92,12 +100,34 @@ final class LogoutCommand implements Callable<Integer> {
       job.ended(List.copyOf(ofTheKey), revoke);
     }
     if (reply.outcome() == Outcome.SAVED && saved.isPresent()) {
-      if (JobSignIns.hasOthersBeside(SavedSignIn.folder(), saved.get().signIn())) {
+      if (JobSignIns.hasOthersBeside(SavedSignIn.folder(), saved.get().signIn(), revoke)) {
         return report(new ChangeReply(Outcome.REFUSED, null, null, NEEDS_THE_KEY));
       }
       putTheSavedOneAway();
     }
     return report(reply);
+  }
+
+  /** Gives none if it has ended. */
+  private List<SignInReply> lookUp(String credential) throws IOException {
+    try (var connection = where.connect(null)) {
+      WhoamiReply self = Connection.await(connection.client().whoami(credential));
+      return List.of(new SignInReply(credential, self.signIn(), self.expiresAt()));
+    } catch (ProblemException e) {
+      if (ALREADY_DEAD.contains(e.problem().code()) || UNUSABLE.contains(e.problem().code())) {
+        return List.of();
+      }
+      throw e;
+    }
+  }
+
+  private static boolean canKeepSignIns() {
+    try {
+      SecretFile.createFolder(SavedSignIn.folder());
+      return Files.isWritable(SavedSignIn.folder());
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private void putTheSavedOneAway() throws IOException {
@@ -109,7 +139,11 @@ final class LogoutCommand implements Callable<Integer> {
     }
   }
 
-  private int reportNothingToEnd() {
+  private int reportNothingToEnd() throws IOException {
+    if (key.get().isPresent() && !canKeepSignIns()) {
+      throw new IllegalStateException(
+          "LATCHKEY_HOME cannot be written, so the job's sign-ins were not kept, and they go on. An admin can run: latchkey revoke NAME");
+    }
     if (revoke) {
       throw new IllegalStateException(
           "there is no sign-in here, so nothing was revoked. An admin can run: latchkey revoke NAME");
@@ -149,6 +183,8 @@ final class LogoutCommand implements Callable<Integer> {
       } catch (ProblemException e) {
         if (UNUSABLE.contains(e.problem().code())) {
           result = new ChangeReply(Outcome.REFUSED, null, null, NOT_TAKEN + signIn.id());
+          // These may be another cluster's servers. But an old note must not fail every logout.
+          worthARetry |= signIn.expiresAt().isAfter(Instant.now().minus(LOGINS_OUTLIVE));
         } else if (!ALREADY_DEAD.contains(e.problem().code())) {
           throw e;
         }

@@ -17,6 +17,7 @@ import latchkey.api.TokenReply;
 import latchkey.client.ProblemException;
 import latchkey.model.Refusal;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -51,6 +52,22 @@ class JobTokensTest {
 
     assertThatThrownBy(() -> run("key")).isInstanceOf(ProblemException.class);
     assertThat(signIns).isOne();
+  }
+
+  @Test
+  @Timeout(60)
+  void aRunThatHangsInItsTurnDoesNotHangTheOthers() throws IOException {
+    run("key");
+    String hold =
+        "import fcntl, sys; f = open(sys.argv[1], 'w'); fcntl.lockf(f, fcntl.LOCK_EX); input('!')";
+    Process hung = new ProcessBuilder("python3", "-c", hold, theFile().toString()).start();
+    try {
+      assertThat(hung.getInputStream().read()).isEqualTo('!');
+
+      assertThat(run("key")).isEqualTo(run("key")).isEqualTo("job+credential-2");
+    } finally {
+      hung.destroy();
+    }
   }
 
   @Test

@@ -50,9 +50,7 @@ final class OwnHeader {
 
   /** The singular, or the same once each has lost at most one letter. */
   private static boolean isNearly(String column, String name) {
-    return column.equals(name + "es")
-        || (name.length() <= column.length() + 1
-            && !Collections.disjoint(shortened(column), shortened(name)));
+    return column.equals(name + "es") || !Collections.disjoint(shortened(column), shortened(name));
   }
 
   private static List<String> shortened(String word) {

@@ -1,0 +1,26 @@
+# K156: connectors send no token, or a spent one
+
+**Found by** model testers of clients and of field reports.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An empty password at an odd prompt | ssh sends one when its askpass fails. A carriage return also hid `Password:` | The script ends ssh at any question of a host that it cannot answer, and the command exits 255 |
+| `-J guest@bastion` failed in a cut | It minted before it looked at the user | It asks `whoami`, which a cut region answers |
+| `scp -O` between devices sent no second token | scp's `BatchMode=yes` came first | Ours comes first, and the script keeps batch mode for other questions |
+| Netmiko sent a spent token after `redispatch` | The hook was on the class | It is on the object |
+| Ansible had no token when its shared connection broke | ssh then logs in by itself | That login is stopped, and the command is run with a token |
+| The example roles denied usual tools on SR OS and VRP | Commands were missing | They have those in the drivers of Netmiko, Scrapli and Oxidized. No real device was tried |
+
+## Ansible must not run a command twice
+
+| Sign that the command never ran | Why not |
+|---|---|
+| Exit 255, or "Permission denied" | A remote command can give both |
+| A `ProxyCommand` that leaves a mark | ssh refuses it beside `-J` |
+| **A host key alias that nobody knows** | Chosen. ssh checks it only on a connection of its own, and stops before any login |
+
+It costs one key exchange when a shared connection breaks. With `-q` ssh hides the sign, and the host is unreachable as before.
+
+## Tests
+
+`SshIT`, `PythonClientIT`, `AnsibleIT.aSharedConnectionThatGivesNoSessionBringsANewToken` and `ExampleRolesTest`.
