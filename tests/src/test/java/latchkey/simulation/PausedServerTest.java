@@ -1,5 +1,6 @@
 package latchkey.simulation;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
@@ -210,7 +211,7 @@ class PausedServerTest {
             0,
             true);
     assertThat(west.apply(new Edit.PutDevice(strict))).isEqualTo(SAVED);
-    world.runFor(ofSeconds(120));
+    world.runFor(ofMinutes(2));
     assertThat(west.server().broker().authorizer().hasNoFallback(strict)).isTrue();
 
     west.server().kill();

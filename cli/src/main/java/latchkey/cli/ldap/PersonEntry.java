@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 import latchkey.api.SyncRequest;
@@ -82,7 +83,7 @@ record PersonEntry(Entry entry, LdapSyncFile file) {
     String only = valueOf(file.nameAttribute());
     return only != null
         ? only
-        : Stream.ofNullable(entry.getRDN())
+        : Optional.ofNullable(entry.getRDN()).stream()
             .flatMap(it -> Stream.of(it.getAttributes()))
             .filter(it -> it.getName().equalsIgnoreCase(file.nameAttribute()))
             .map(Attribute::getValue)

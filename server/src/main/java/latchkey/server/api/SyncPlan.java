@@ -347,10 +347,11 @@ final class SyncPlan {
     edits.replaceAll(
         edit ->
             edit instanceof Edit.PutPrincipal(Principal next)
-                    && before.accounts().get(next.name()) instanceof Account old
+                    && before.accounts().get(next.name()) != null
                     && requireNonNull(planned.accounts().get(next.name())).inviter().isPresent()
-                    && Inviter.gains(old, next, before, planned)
-                ? new Edit.PutPrincipal(withNoNewGroup(next, next.groups(), old.principal()))
+                    && Inviter.gains(accountBefore(next), next, before, planned)
+                ? new Edit.PutPrincipal(
+                    withNoNewGroup(next, next.groups(), accountBefore(next).principal()))
                 : edit);
     if (!edits.equals(asked)) {
       withholdGains();
@@ -426,5 +427,9 @@ final class SyncPlan {
 
   private void warn(String what, String name) {
     warnings.computeIfAbsent(what, _ -> new ArrayList<>()).add(name);
+  }
+
+  private Account accountBefore(Principal known) {
+    return requireNonNull(before.accounts().get(known.name()));
   }
 }

@@ -188,7 +188,8 @@ final class TacacsDialect implements Dialect {
         }
         flight.end(Answer.MALFORMED, "a prompt in a PAP login");
       }
-      case GET_DATA, RESTART -> flight.end(Answer.MALFORMED, "a login ended in " + reply.status());
+      case GET_DATA, RESTART, FOLLOW ->
+          flight.end(Answer.MALFORMED, "a login ended in " + reply.status());
     }
     return null;
   }
@@ -202,6 +203,7 @@ final class TacacsDialect implements Dialect {
           flight.end(Answer.MALFORMED, profile + " cannot use " + reply.arguments().all());
         }
       }
+      case FOLLOW -> flight.end(Answer.MALFORMED, "an authorization ended in FOLLOW");
       case FAIL -> flight.end(Answer.NO, reply.message());
       case ERROR -> flight.end(Answer.UNAVAILABLE, reply.message());
     }
