@@ -163,7 +163,6 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
-  /** Otherwise a lab's slow disk would miss it. */
   /**
    * A lease may rest on notices and local locks, which a view lacks. Those that are let off plan a
    * change that the directory judges again, describe one view, or can only add a denial.
@@ -187,6 +186,7 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
+  /** Otherwise a lab's slow disk would miss it. */
   @Test
   void everySyncGoesThroughOnePlace() {
     noClasses()
