@@ -93,13 +93,25 @@ final class DrainTransfers {
 
   /** Where a drain would have taken this request's token, if it was once here; or null. */
   Tokens.@Nullable Forwarded likelyWayOf(StoreCommand.Redeem redeem) {
-    if (!isElsewhere(redeem.line())) {
-      return null;
-    }
-    Layout.Shard home = layout().homeIn(regionOf(redeem.line()), redeem.device());
+    int region = regionOf(redeem.line());
+    Layout.Shard home =
+        isElsewhere(redeem.line())
+            ? layout().homeIn(region, redeem.device())
+            : layout().shardIn(lostHostOf(region).orElse(shard.region()), redeem.device());
     return home.region() == shard.region()
         ? null
         : new Tokens.Forwarded(redeem.hash(), home.number(), NO_STEP, 0, Optional.of(home));
+  }
+
+  /** The region whose loss has sent this one's devices back, with nothing handed over. */
+  private Optional<Integer> lostHostOf(int region) {
+    Drain own = mirror.view().drains().of(region);
+    return mirror.view().drains().all().stream()
+        .filter(
+            it ->
+                own != null && it.isLost() && it.region() != region && it.lostAt() == own.splitAt())
+        .map(Drain::region)
+        .findFirst();
   }
 
   /** This shard, which last restarted in doubt then, may lack what it knew before this time. */

@@ -128,6 +128,22 @@ public sealed interface StoreCommand {
           hash, request, line, standing, loginLifetimeMs, sender, record, Optional.of(byALock));
     }
 
+    /**
+     * The same request from no device's address, which every level but the first refuses for good.
+     */
+    Redeem fromNowhere() {
+      var nobody =
+          sender.map(
+              it ->
+                  new Sender(
+                      Prefix.EVERYWHERE,
+                      it.request(),
+                      it.attributes(),
+                      it.rememberedShells(),
+                      it.remoteAddress()));
+      return new Redeem(hash, request, line, standing, loginLifetimeMs, nobody, record, locked);
+    }
+
     public Redeem unsure() {
       return new Redeem(
           hash, request, line, Standing.UNSURE, loginLifetimeMs, sender, record, locked);

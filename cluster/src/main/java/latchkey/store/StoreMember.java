@@ -403,7 +403,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
 
   /** A receipt answers whatever the sender's index or standing (P2). */
   private CompletableFuture<Decision> redeem(
-      long markIndex, StoreCommand.Redeem redeem, int crossings) {
+      long markIndex, StoreCommand.Redeem asked, int crossings) {
+    StoreCommand.Redeem redeem = mayHaveBeenSpent(asked) ? asked.fromNowhere() : asked;
     Redemption decided = state.tokens.decided(redeem);
     if (decided != null) {
       return completedFuture(decided);
@@ -425,6 +426,16 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
                     : isNotFound(answer) && mayHaveForgottenTokens()
                         ? askWhereItMayBe(markIndex, redeem, crossings)
                         : completedFuture(answer));
+  }
+
+  /** Levels 2 and 3 end no token when they go on from disks that may be old. */
+  private boolean mayHaveBeenSpent(StoreCommand.Redeem redeem) {
+    long lifetimeMs = around.settings().tokenLifetime().toMillis();
+    return state
+        .outages
+        .earlyRestart()
+        .filter(it -> state.tokens.expiresBy(redeem.hash(), it.fromMs() + lifetimeMs))
+        .isPresent();
   }
 
   /** A shard that is behind its sender may not know of a drain that has moved the token. */

@@ -257,6 +257,11 @@ final class Tokens {
     return Optional.ofNullable(unspent.get(hash)).flatMap(Unspent::standIn);
   }
 
+  boolean expiresBy(Digest hash, long timeMs) {
+    Unspent token = unspent.get(hash);
+    return token != null && token.expiresAtMs() <= timeMs;
+  }
+
   Optional<Minted> unspent(Digest hash) {
     return Optional.ofNullable(unspent.get(hash)).map(Unspent::minted);
   }

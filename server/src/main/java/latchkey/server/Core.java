@@ -61,6 +61,7 @@ final class Core {
   final Gate progress;
 
   final UserNames userNames;
+  final DistantLocks distantLocks;
   final Depositors depositors;
   final Turns turns;
   final Pressure pressure;
@@ -88,6 +89,7 @@ final class Core {
     directory = new DirectoryClient(around);
     shards = new ConcurrentHashMap<>();
     userNames = new UserNames(this);
+    distantLocks = new DistantLocks(this);
     depositors = new Depositors(this);
     witness = shard(around.layout().witnessOf(around.self().region()));
   }
@@ -96,6 +98,7 @@ final class Core {
   Core(Core other, Audit audit) {
     this.audit = audit;
     userNames = other.userNames;
+    distantLocks = other.distantLocks;
     around = other.around;
     loop = other.loop;
     settings = other.settings;

@@ -5,9 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import latchkey.model.Device;
 import latchkey.model.Layout;
+import latchkey.model.Line;
 import latchkey.model.LocalLocks;
 import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.store.LineSummary;
 
 /**
  * The local locks of other regions, for requests on their devices that their shards never see
@@ -31,9 +35,10 @@ final class DistantLocks {
     this.core = core;
   }
 
-  /** Completes once {@link #of} may be read. It waits only the first time. */
-  CompletableFuture<?> watch(int region) {
-    if (core.around.layout().nameOf(region).equals(core.around.self().region())) {
+  /** Completes once {@link #atTheHomeOf} may be read. It waits only the first time. */
+  CompletableFuture<?> watch(Line line) {
+    int region = homeOf(line);
+    if (region < 0 || core.around.layout().nameOf(region).equals(core.around.self().region())) {
       return completedFuture(null);
     }
     var fresh = new Watch();
@@ -48,9 +53,38 @@ final class DistantLocks {
     return watch.triedOnce;
   }
 
-  LocalLocks of(int region) {
-    Watch watch = watches.get(region);
+  /** A stand-in's shard knows only its own region's locks, so its yes waits for the home's. */
+  CompletableFuture<LineSummary> vet(Line line, CompletableFuture<LineSummary> read) {
+    if (line.standIn() < 0) {
+      return read;
+    }
+    CompletableFuture<?> tried = watch(line);
+    return read.thenCompose(
+        it -> it.refusal().isPresent() ? read : tried.thenApply(_ -> unlessLocked(line, it)));
+  }
+
+  private LineSummary unlessLocked(Line line, LineSummary yes) {
+    Refusal locked = atTheHomeOf(line).against(line);
+    if (locked != null) {
+      throw new Refused(locked);
+    }
+    return yes;
+  }
+
+  /** True also until the home has been tried. */
+  boolean mayLock(Line line) {
+    return !watch(line).isDone() || atTheHomeOf(line).against(line) != null;
+  }
+
+  LocalLocks atTheHomeOf(Line line) {
+    Watch watch = watches.isEmpty() ? null : watches.get(homeOf(line));
+
     return watch == null ? LocalLocks.NONE : watch.locks.unsettledBy(core.view().marks());
+  }
+
+  private int homeOf(Line line) {
+    Device device = core.view().estate().devices().get(line.device());
+    return device == null ? -1 : core.around.layout().homeOf(device).region();
   }
 
   private CompletableFuture<Void> ask(int region, Watch watch) {

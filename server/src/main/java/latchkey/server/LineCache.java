@@ -148,6 +148,7 @@ final class LineCache {
   @Nullable Entry get(Line line, long nowMs) {
     Entry entry = entries.get(line);
     if (entry == null
+        || (line.standIn() >= 0 && core.distantLocks.mayLock(line))
         || core.mirror.outlook().concerns(line, core.view(), entry.known)
         || mayBeClosed(entry, nowMs)
         || !holds(line, entry, nowMs)) {
@@ -247,7 +248,8 @@ final class LineCache {
   }
 
   private boolean isLocked(Line line) {
-    return core.localLocks().against(line) != null;
+    return core.localLocks().against(line) != null
+        || (line.standIn() >= 0 && core.distantLocks.mayLock(line));
   }
 
   private void makeRoom() {

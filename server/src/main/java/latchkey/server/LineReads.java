@@ -69,7 +69,9 @@ final class LineReads {
   /** A doubted line is read through the log at once, so that its denial takes one round trip. */
   CompletableFuture<LineSummary> read(Line line, boolean doubted) {
     var answer = new CompletableFuture<LineSummary>();
-    return add(line, doubted, answer) ? answer : failedFuture(new Refused(Refusal.OVERLOADED));
+    return add(line, doubted, answer)
+        ? core.distantLocks.vet(line, answer)
+        : failedFuture(new Refused(Refusal.OVERLOADED));
   }
 
   /** Renews the line's place in the cache, with the next request or in a moment. */

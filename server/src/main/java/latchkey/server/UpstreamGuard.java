@@ -37,7 +37,6 @@ public final class UpstreamGuard {
 
   private final Core core;
   private final Naming naming;
-  private final DistantLocks distantLocks;
   private final UpstreamNames names = new UpstreamNames();
   private final Function<Asker, LineReads> reads;
 
@@ -45,7 +44,6 @@ public final class UpstreamGuard {
     this.core = core;
     this.reads = reads;
     naming = new Naming(core);
-    distantLocks = new DistantLocks(core);
   }
 
   /** Gives the upstream to ask, or fails with {@link Refused}. */
@@ -96,7 +94,7 @@ public final class UpstreamGuard {
                 .thenCompose(
                     _ ->
                         CompletableFuture.allOf(
-                            distantLocks.watch(homeOf(named).region()), atItsShard.apply(named)))
+                            core.distantLocks.watch(named.line()), atItsShard.apply(named)))
                 .thenApply(_ -> upstreamOf(named)));
   }
 
@@ -118,7 +116,7 @@ public final class UpstreamGuard {
     Line line = asker.line();
     naming.requireProven(asker);
     refuse(core.localLocks().against(line));
-    LocalLocks atHome = distantLocks.of(homeOf(asker).region());
+    LocalLocks atHome = core.distantLocks.atTheHomeOf(line);
     refuse(atHome.against(line));
     for (String user : names.meantBy(asker.user(), core.view())) {
       refuse(atHome.against(user, line.device()));

@@ -135,6 +135,24 @@ class DrainsAndRestoresTest {
     assertThat(west.redeem(second)).isEqualTo(UNKNOWN_TOKEN);
   }
 
+  @InWorlds
+  void aRegionRefusesNoTokenThatItsLostHostMayHave(long seed) {
+    begin(seed);
+    Shell shell = west.logIn(BACKUP, ROUTER);
+    admin.move(WEST, EAST);
+    admin.wipe(WEST);
+    world.cutOff(EAST);
+    world.runFor(ofSeconds(8));
+    assertThat(admin.desk().order(EAST, WEST, true).awaitYes()).isEmpty();
+    world.runFor(ofSeconds(1));
+
+    assertThat(west.redeem(shell)).isEqualTo(NO_STORE);
+
+    world.heal();
+    world.runFor(ofSeconds(8));
+    assertThat(west.redeem(shell)).isEqualTo(ACCEPTED);
+  }
+
   private void begin(long seed) {
     world = World.threeRegions(seed, Map.of("token_lifetime", "60s"));
     admin = new Maintenance(world);

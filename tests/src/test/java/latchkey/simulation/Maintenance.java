@@ -76,6 +76,16 @@ record Maintenance(World world) {
     world.runFor(ofSeconds(15));
   }
 
+  void wipe(Region region) {
+    storesOf(region).forEach(Member::cutPower);
+    storesOf(region).forEach(Member::wipe);
+    for (int number = 0; number < world.layout().shardsIn(region.number()); number++) {
+      world.shard(region, number).getFirst().startWithOverride();
+    }
+    storesOf(region).forEach(Node::start);
+    world.runFor(ofSeconds(15));
+  }
+
   List<Member> storesOf(Region region) {
     return IntStream.range(0, world.layout().shardsIn(region.number()))
         .mapToObj(number -> world.shard(region, number))

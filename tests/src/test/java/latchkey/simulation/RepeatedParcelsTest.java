@@ -10,13 +10,18 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import latchkey.model.Device;
 import latchkey.model.Growth;
+import latchkey.model.Settings;
+import latchkey.simulation.machine.Scheduler;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
+import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.wire.Feature;
 
 /** A shard is restored after it has spent a token that came to it in a step. */
 class RepeatedParcelsTest {
@@ -71,11 +76,30 @@ class RepeatedParcelsTest {
     Shell shell = west.connect(west.signIn(BACKUP), ROUTER);
     admin.storesOf(WEST).forEach(Member::backUp);
     admin.move(WEST, EAST);
+
+    assertWorksOnceAcrossARestoreInACut(shell);
+  }
+
+  @InWorlds
+  void norDoesOneWhoseBackupIsOfALevelThatEndsNoToken(long seed) {
+    var old = new World(new Scheduler(seed), Settings.parse(Map.of()), new Tally());
+    old.foundAt(Feature.CAUTIOUS_RESTORES.level() - 1);
+    old.boot();
+    old.runFor(ofSeconds(10));
+    begin(old);
+    Shell shell = west.connect(west.signIn(BACKUP), ROUTER);
+    admin.storesOf(WEST).forEach(Member::backUp);
+    west.server().upgradeIfAllAnswer(Population.adminSignIn()).awaitYes();
+    world.runFor(ofSeconds(2));
+
+    assertWorksOnceAcrossARestoreInACut(shell);
+  }
+
+  private void assertWorksOnceAcrossARestoreInACut(Shell shell) {
     assertThat(world.region(EAST).redeem(shell)).isEqualTo(ACCEPTED);
     world.cutOff(WEST);
     world.nodes(WEST).forEach(Node::kill);
     world.servers(WEST).forEach(server -> server.snapshots().files.clear());
-
     admin.restore(admin.storesOf(WEST));
     world.servers(WEST).forEach(Node::start);
     world.runFor(ofSeconds(10));

@@ -22,6 +22,8 @@ import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
 
 /** One of a drain's two regions is cut off while a device is between them. */
 class StalledStepTest {
@@ -99,6 +101,24 @@ class StalledStepTest {
     world.runFor(ofSeconds(2));
 
     assertThat(west.run(stolen, COMMAND).isYes()).isFalse();
+  }
+
+  @Test
+  @KnownIssue
+  void someRegionServesTheStepsShellsWhileTheSenderIsCutOff() {
+    var world = World.threeRegions(1);
+    var admin = new Maintenance(world);
+    Shell shell = world.region(WEST).logIn(BACKUP, ROUTER);
+    admin.begin(WEST, EAST);
+    world.runUntil(() -> Region.ALL.stream().anyMatch(it -> admin.isUnderWay(ROUTER, it)));
+    admin.storesOf(EAST).forEach(Node::kill);
+    world.runUntil(() -> admin.isUnderWay(ROUTER, WEST));
+
+    world.cutOff(WEST);
+    admin.storesOf(EAST).forEach(Node::start);
+    world.runFor(ofSeconds(30));
+
+    assertThat(Region.ALL).map(it -> world.region(it).run(shell, COMMAND)).contains(PERMITTED);
   }
 
   private void logInMeanwhile(long seed, Platform platform, Region to, Region cut, Region through) {

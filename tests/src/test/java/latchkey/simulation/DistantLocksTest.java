@@ -1,0 +1,66 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.LOCKED;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import latchkey.model.Subject;
+import latchkey.simulation.world.Node;
+import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Region;
+import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
+
+/** A local lock binds its region's devices, whoever keeps their logins. */
+class DistantLocksTest {
+  @Test
+  @KnownIssue
+  void theHomesLocalLockStopsAStandInsUnspentToken() {
+    var world = World.threeRegions(1);
+    var east = world.region(EAST);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(10));
+    var shell = east.connectByStandIn(east.signIn(BACKUP), ROUTER);
+    lockInWest(world);
+
+    world.heal();
+    world.runFor(ofSeconds(5));
+
+    assertThat(east.redeem(shell)).isEqualTo(LOCKED);
+  }
+
+  @InWorlds
+  void theHomesLocalLockStopsAStandInsShellOnceTheHomeAnswers(long seed) {
+    var world = World.threeRegions(seed);
+    var east = world.region(EAST);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(10));
+    var shell = east.open(east.connectByStandIn(east.signIn(BACKUP), ROUTER));
+    lockInWest(world);
+    assertThat(shell.run("show version")).isEqualTo(PERMITTED);
+
+    world.heal();
+    world.runFor(ofSeconds(5));
+
+    assertThat(Region.ALL)
+        .map(it -> world.region(it).run(shell, "show version"))
+        .containsOnly(LOCKED);
+  }
+
+  /** With no directory, the lock stays local. */
+  private static void lockInWest(World world) {
+    world.directory().forEach(Node::kill);
+    world.runFor(ofSeconds(10));
+    world
+        .history()
+        .lockHere(Subject.principal(BACKUP), Population.adminSignIn(), WEST)
+        .sendTo(world.region(WEST).server())
+        .awaitYes();
+  }
+}
