@@ -19,5 +19,6 @@ The first draft copied every call. Reading it again showed that a late copy of o
 At 250 ms and more, an election and the search for its winner outlasted the 3 s after which a server says that it has no majority.
 
 **Fix.** Shortly before giving up, the server asks each member to describe itself. If two answer, it is not cut off, and waits 3 s more. A cut region still refuses after 3 s.
+At first `status` waited that long too, which `SurveyTest` caught. It and backups now ask only once.
 
 **Tests.** `OneLinkDownTest` has both. Each failed before its fix.

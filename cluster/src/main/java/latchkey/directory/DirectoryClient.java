@@ -131,6 +131,11 @@ public final class DirectoryClient {
     return acrossAnElection(new DirectoryRequest.CheckMajority());
   }
 
+  /** The same without waiting out an election, for a caller that has a use for a prompt no. */
+  public CompletableFuture<Majority> checkMajorityNow() {
+    return read(new DirectoryRequest.CheckMajority(), Majority.class);
+  }
+
   /**
    * For a witness, an index that a majority has reached. At level 3 the leader may be of a release
    * that tells it only beside a restore, of which the highest index lacks none.

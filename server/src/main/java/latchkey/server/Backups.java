@@ -74,7 +74,7 @@ public final class Backups {
       return wholeAtMs();
     }
     return core.directory
-        .checkMajority()
+        .checkMajorityNow()
         .thenCompose(majority -> changes.viewAt(majority).thenApply(_ -> majority.timeMs()))
         .exceptionallyCompose(_ -> wholeAtMs());
   }

@@ -52,6 +52,6 @@ public record Survey(
    * this takes the first step of every change. Call it on the loop.
    */
   static CompletableFuture<Boolean> canSave(Core core) {
-    return core.directory.checkMajority().handle((_, failure) -> failure == null);
+    return core.directory.checkMajorityNow().handle((_, failure) -> failure == null);
   }
 }
