@@ -1269,6 +1269,7 @@ components:
         shells: {type: integer, description: "How many may be open on the line, if it is a single one."}
         address: {type: string, description: Of the box to check before the line is closed. It is absent below feature level 3.}
         former_address: {type: string, description: Present if the line is from before its record left this other address.}
+        present_device: {type: string, description: Present if the line's box has another record by now.}
     Login:
       type: object
       required: [line, region, state, opened_at, expires_at, token, sign_in, disconnect]
@@ -1285,6 +1286,7 @@ components:
         shells: {type: integer, description: How many may be open on the whole line.}
         address: {type: string, description: Of the box to check before the line is closed. It is absent below feature level 3.}
         former_address: {type: string, description: Present if the line is from before its record left this other address.}
+        present_device: {type: string, description: Present if the line's box has another record by now.}
     LineSpec:
       type: object
       description: A field that the device does not keep stable is absent.

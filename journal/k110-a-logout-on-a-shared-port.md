@@ -26,3 +26,10 @@ In `LoginRightsTest`: `aLogoutEndsAPortThatAnotherSignInUsedJustBefore`, `aLateC
 
 Going by the newest login alone needs no records, but permits a logged-out shell behind a late copy. With no records, that history and two runs in turn send the same requests, so the port is denied.
 A good shell therefore ends if two runs share a vty within a token's life, the first logs out, and both its stop and the second's start are lost. A box that really moved to a used address likewise loses the shells of users who have logged out elsewhere. Both need level 6.
+
+## Second pass
+
+A model tester of this fix found that one lost stop was enough: the second run's exec was refused, so its start never came. A late copy brings no exec. So a refused exec is now put to the shard, which lets go of logins that had logged out before the newest one (`LogoutTest.theNextRunOpensItsShellOnThePortThoughAStopWasLost`).
+That is wrong only if a login sends its first exec after its own logout, and a late copy lands in between.
+
+So the two histories do differ, by their execs. With no accounting, a logout after the second login still ends that shell. Mending it means counting every exec on IOS, most of which never reach the shard. `LoginRightsTest` has it as a known issue.

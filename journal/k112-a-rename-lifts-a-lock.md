@@ -28,3 +28,7 @@ If a locked record moves and another takes its old address, both are locked, sin
 
 An unlock that names no lock can still lift one that was saved while it sat in a proxy. The server gets the same bytes at the same moment as from a caller who sent it after that lock, so it cannot tell them apart. `--lock` is safe.
 A subject's 33rd lock still replaces its 32nd. Refusing it would fail a whole group's lock, and with no bound an unlock takes quadratic time in the directory.
+
+## Second pass
+
+A model tester of this fix gave a locked record a new address and then renamed it. The rename cleared the old name's lock, through which the vacant address was locked. A name now keeps its lock while it has such an address. `apply` also says when a record inherits one.

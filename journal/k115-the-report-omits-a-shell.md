@@ -25,3 +25,5 @@ The command asks the server for each marked device, and says when an id has no o
 
 More ended shells are listed: a stand-in's until its home is back, and those of a moved box after a mark. A shell that is over a day older than a move can still hide a newer one by its stop, though its own row stays listed. Setting logins aside for good would report every past login of a box that had ever moved.
 Telling the stand-in of the home's sessions as extra starts gives exact counts, but a retried batch would lose them and hide a shell. The shard's parts need level 6.
+
+For over 32 devices, the first version listed every unstoppable shell in the cluster, which a model tester reported. Rows now carry `present_device`, by which the command filters them.

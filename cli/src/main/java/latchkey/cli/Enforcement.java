@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,11 +15,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import latchkey.api.LineSpec;
 import latchkey.api.LoginsQuery;
@@ -59,7 +62,7 @@ record Enforcement(
 
   static Enforcement of(Client client, String credential, List<MarkSpec> asked, long index) {
     List<MarkSpec> marks =
-        asked.stream().map(it -> withItsPrincipal(it, client, credential)).toList();
+        asked.stream().map(it -> withItsPrincipal(it, client, credential)).distinct().toList();
     long startNs = System.nanoTime();
     BooleanSupplier patient = () -> System.nanoTime() - startNs < PATIENCE_NS;
     var logins = CompletableFuture.supplyAsync(() -> unstoppable(client, credential, marks, index));
@@ -185,19 +188,23 @@ record Enforcement(
     return byDevice.size() > MOST_LISTINGS ? List.of(marks) : List.copyOf(byDevice);
   }
 
-  /** With a mark on a device, that is every row. */
+  /** A listing of one device has only rows that may be on its boxes. */
   static LoginsReply hitBy(List<MarkSpec> marks, LoginsReply all) {
-    if (marks.stream().anyMatch(it -> it.device() != null)) {
+    if (queryFor(marks, 0).device() != null) {
       return all;
     }
+    Set<String> devices = marks.stream().map(it -> deviceOf(subjectOf(it))).collect(toSet());
+    Predicate<LoginsReply.Row> onADevice =
+        row -> devices.contains(row.line().device()) || devices.contains(row.presentDevice());
     Map<String, List<MarkSpec>> byOwner =
         marks.stream().collect(groupingBy(it -> subjectOf(it).principal()));
     return new LoginsReply(
         all.logins().stream()
             .filter(
                 row ->
-                    byOwner.getOrDefault(row.line().user(), List.of()).stream()
-                        .anyMatch(it -> hits(it, row)))
+                    onADevice.test(row)
+                        || byOwner.getOrDefault(row.line().user(), List.of()).stream()
+                            .anyMatch(it -> hits(it, row)))
             .toList(),
         List.of(),
         all.unanswered(),
@@ -205,7 +212,8 @@ record Enforcement(
         all.unnamed().stream()
             .filter(
                 row ->
-                    row.line().user().equals(LineSpec.ANY_USER)
+                    onADevice.test(row)
+                        || (row.line().user().equals(LineSpec.ANY_USER) && devices.contains(""))
                         || byOwner.containsKey(row.line().user()))
             .toList(),
         all.lost());

@@ -54,13 +54,17 @@ class EnforcementTest {
             "unstoppable",
             1,
             null,
-            null);
+            null,
+            "new");
     var listed = new LoginsReply(List.of(), List.of(), List.of(), null, List.of(row), List.of());
 
     List<MarkSpec> first = Enforcement.apart(marks).getFirst();
 
     assertThat(Enforcement.queryFor(first, 7)).isEqualTo(new LoginsQuery(null, "new", true, 7));
     assertThat(Enforcement.hitBy(first, listed).unnamed()).containsExactly(row);
+    assertThat(Enforcement.hitBy(marks, listed).unnamed()).containsExactly(row);
+    assertThat(Enforcement.hitBy(List.of(marks.getLast(), marks.getLast()), listed).unnamed())
+        .isEmpty();
   }
 
   private static String report(MarkSpec... marks) {

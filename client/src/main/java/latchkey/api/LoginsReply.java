@@ -46,6 +46,9 @@ public record LoginsReply(
 
     /** Present if the line is from before its record left this other address. */
     @Nullable String formerAddress();
+
+    /** Present if the line's box has another record by now. */
+    @Nullable String presentDevice();
   }
 
   /**
@@ -67,7 +70,8 @@ public record LoginsReply(
       boolean disconnect,
       @Nullable Integer shells,
       @Nullable String address,
-      @Nullable String formerAddress)
+      @Nullable String formerAddress,
+      @Nullable String presentDevice)
       implements Row {}
 
   /**
@@ -82,6 +86,7 @@ public record LoginsReply(
       String state,
       @Nullable Integer shells,
       @Nullable String address,
-      @Nullable String formerAddress)
+      @Nullable String formerAddress,
+      @Nullable String presentDevice)
       implements Row {}
 }

@@ -201,6 +201,7 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
         if (!mirror.view().estate().isAt(line.device(), address)) {
           throw Home.outdated();
         }
+        book.noteAnExec(line, nowMs);
         yield inspect(line, nowMs);
       }
       case StoreCommand.Start(Line line, String task, StoreCommand.Stamp stamp) ->

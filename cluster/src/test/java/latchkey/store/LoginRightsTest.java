@@ -22,6 +22,7 @@ import latchkey.model.LoginName;
 import latchkey.model.Platform;
 import latchkey.model.Subject;
 import latchkey.store.Shard.Session;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -387,5 +388,19 @@ class LoginRightsTest {
 
     assertThat(ended.movedTo(heir).command()).contains(BARRED);
     assertThat(bobs.movedTo(heir).command()).isEmpty();
+  }
+
+  @KnownIssue
+  @Test
+  void withNoRecordsALogoutSparesTheNextRunOnItsPort() {
+    Session second = shard.mint("alice", router);
+    Session first = shard.logIn("alice", router);
+    shard.state.apply(new StoreCommand.Exec(first.line, router.prefix(), 1, 0));
+    second.redeem(first.line);
+    shard.state.apply(new StoreCommand.Exec(first.line, router.prefix(), 2, 0));
+
+    shard.logOut(first.signIn);
+
+    assertThat(second.command()).isEmpty();
   }
 }

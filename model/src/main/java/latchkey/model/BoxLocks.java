@@ -1,8 +1,11 @@
 package latchkey.model;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import latchkey.wire.Feature;
 
@@ -14,6 +17,7 @@ public final class BoxLocks {
   private final Estate before;
   private final Estate after;
   private final int level;
+  private final Set<String> withVacantAddresses;
   private final List<AddressChange.Passing> passings;
 
   /** The marks and the retirements are those from before the change. */
@@ -34,6 +38,30 @@ public final class BoxLocks {
       change.follow(edited);
     }
     passings = change.passings().stream().filter(it -> locksOf(it).findAny().isPresent()).toList();
+    withVacantAddresses =
+        passings.isEmpty()
+            ? Set.of()
+            : change
+                .tenures()
+                .byPrefix()
+                .values()
+                .flatMap(
+                    it ->
+                        it.leftBy().stream()
+                            .map(left -> left.names().name())
+                            .filter(name -> wasLockedAt(name, it.leftAt())))
+                .collect(toSet());
+  }
+
+  /** For an admin to read before or after the change. */
+  public List<String> warnings() {
+    return passings.stream()
+        .map(
+            it ->
+                "Device %s is locked, because it takes %s from the locked device %s."
+                    .formatted(it.heir().name(), it.address(), it.giver()))
+        .sorted()
+        .toList();
   }
 
   /** Throws {@link Refused} if a lock would be lost, or would spread to boxes that had none. */
@@ -96,16 +124,24 @@ public final class BoxLocks {
   /** Whether the giver is gone, and so leaves nothing to the next holder of its name. */
   private boolean leavesNoBox(AddressChange.Passing it) {
     Place last = before.lastPlaceOf(it.giver());
-    Device was = before.devices().get(it.giver());
+
     return last != null
         && after.devices().get(it.giver()) == null
         && it.address().equals(last.prefix())
-        && (was == null || was.addresses().stream().allMatch(each -> after.deviceAt(each) != null));
+        && !withVacantAddresses.contains(it.giver());
+  }
+
+  private boolean wasLockedAt(String device, long index) {
+    return locksOn(device).anyMatch(lock -> lock.index() < index);
+  }
+
+  private Stream<Marks.Lock> locksOn(String device) {
+    return Optional.ofNullable(marks.standings().get(Subject.device(device).id())).stream()
+        .flatMap(Marks.Standing::locks);
   }
 
   private Stream<Marks.Lock> locksOf(AddressChange.Passing it) {
-    return Optional.ofNullable(marks.standings().get(Subject.device(it.giver()).id())).stream()
-        .flatMap(Marks.Standing::locks)
+    return locksOn(it.giver())
         .filter(lock -> lock.index() < it.leftAt() || before.devices().get(it.giver()) == null);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -16,12 +17,14 @@ import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Layout;
 import latchkey.model.Line;
+import latchkey.model.LineKind;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Rights;
 import latchkey.runtime.Pauses;
 import latchkey.server.CountedExecs.ExecId;
 import latchkey.store.LineSummary;
+import latchkey.store.StoreCommand;
 import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,9 @@ public final class Authorizer {
 
   /** An idle shell waits this long for its shard. A whole hold may follow, within the 2 s. */
   private static final long SECOND_OPINION_MS = 50;
+
+  /** The longest round trip between regions, and a commit. */
+  private static final long FAR_HOME_MS = 600;
 
   private final Core core;
   private final LineCache cache;
@@ -249,7 +255,7 @@ public final class Authorizer {
                   return counted.countInTurn(asker, id, startMs).thenApply(_ -> answer);
                 }
                 return hasACurrentName(line)
-                    ? completedFuture(answer)
+                    ? unlessLockedAtHome(asker, answer)
                     : lookUpAtHome(asker, startMs);
               });
     }
@@ -257,7 +263,12 @@ public final class Authorizer {
       return counted.countInTurn(asker, id, startMs);
     }
     return naming
-        .whileUnchanged(asker, () -> command == null ? readForAnExec(asker) : read(asker))
+        .whileUnchanged(
+            asker,
+            () ->
+                command == null
+                    ? readForAnExec(asker).thenCompose(it -> orOnItsNewPort(it, asker, startMs))
+                    : read(asker))
         .thenApply(
             summary ->
                 summary.refusal().isEmpty() && !naming.hasARecord(asker)
@@ -291,6 +302,47 @@ public final class Authorizer {
     return asker.line().mayBeKeptAnywhere() && Feature.LOGIN_NAMES.isOnAt(core.mirror.level())
         ? new LoginSearch(core, asker, this::readsOf).run()
         : read(asker);
+  }
+
+  /**
+   * An exec shows that the port's newest login was no late copy, so a logged-out shell has left.
+   */
+  private CompletableFuture<LineSummary> orOnItsNewPort(
+      LineSummary read, Asker asker, long startMs) {
+    Line line = asker.line();
+    if (line.kind() != LineKind.OWN_PORT
+        || !read.refusal().equals(Optional.of(Refusal.NO_LOGIN))
+        || !core.view().marks().hasALogoutOf(line.user())) {
+      return completedFuture(read);
+    }
+    var exec = new StoreCommand.Exec(line, asker.address(), 0, 0);
+    long leftMs = startMs + Core.HOLD_MS - core.loop.monotonicMs();
+    var asked =
+        core.loop
+            .call(
+                () ->
+                    core.shard(core.around.layout().holderOf(asker.device(), line))
+                        .decide(core.mirror.index(), () -> exec, LineSummary.class, leftMs))
+            .thenCompose(it -> it.refusal().isEmpty() ? read(asker) : completedFuture(read));
+    return core.failingAfter(leftMs, Refusal.NO_STORE, asked).exceptionally(_ -> read);
+  }
+
+  /**
+   * Only the home knows its local locks. A silent one holds no look-up back, as with a stand-in.
+   */
+  private CompletableFuture<Authorization> unlessLockedAtHome(Asker asker, Authorization answer) {
+    if (asker.device().region().equals(core.around.self().region())
+        || !Feature.LOGIN_NAMES.isOnAt(core.mirror.level())) {
+      return completedFuture(answer);
+    }
+    return core.failingAfter(FAR_HOME_MS, Refusal.NO_STORE, readsOf(asker).read(asker.line(), true))
+        .thenApply(
+            it ->
+                it.refusal()
+                    .filter(why -> why == Refusal.LOCKED || why == Refusal.DEVICE_LOCKED)
+                    .<Authorization>map(Authorization.Deny::new)
+                    .orElse(answer))
+        .exceptionally(_ -> answer);
   }
 
   private LineReads readsOf(Asker asker) {

@@ -68,6 +68,20 @@ class BoxLocksTest {
   }
 
   @Test
+  void anAddressThatALockedRecordHasLeftStaysLockedThroughItsRename() {
+    Prefix later = Prefix.parse("10.9.9.9");
+    west.lock(subjectOf(ROUTER));
+    apply(new Edit.PutDevice(Population.device(ROUTER.name(), later, WEST, Platform.IOS)));
+    apply(
+        new Edit.RemoveDevice(ROUTER.name()),
+        new Edit.PutDevice(Population.device("later", later, WEST, Platform.IOS)));
+
+    apply(new Edit.PutDevice(RENAMED));
+
+    assertThat(mintFor(RENAMED)).isEqualTo(DEVICE_LOCKED);
+  }
+
+  @Test
   void aBoxLeavesALockedNetworkLocked() {
     west.lock(subjectOf(NETWORK));
 

@@ -147,4 +147,19 @@ class LogoutTest {
 
     assertThat(good.run("show version")).isEqualTo(PERMITTED);
   }
+
+  @InWorlds
+  void theNextRunOpensItsShellOnThePortThoughAStopWasLost(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var first = new Holder(west.server(), west.signIn(BACKUP));
+    var next = west.connect(west.signIn(BACKUP), ROUTER, "tty2");
+    west.open(west.connect(first.signedIn(), ROUTER, "tty2"));
+    assertThat(first.send(Mark.logOut(first.signedIn().signIn()))).isEqualTo(SAVED);
+
+    next.redeem();
+
+    assertThat(next.exec()).isEqualTo(PERMITTED);
+    assertThat(next.run("show version")).isEqualTo(PERMITTED);
+  }
 }

@@ -153,6 +153,23 @@ public final class LoginBook {
     return Row.unnamed(relayed ? view.index() : 0, view.index(), Row.Past.NONE);
   }
 
+  /** A shell is opening, so those that logged out before the port's newest login have left it. */
+  public void noteAnExec(Line line, long nowMs) {
+    LineLog log = logOf(line, judge(nowMs));
+    if (!Feature.FINAL_ENDINGS.isOnAt(mirror.level())
+        || line.kind() != LineKind.OWN_PORT
+        || log.rows().size() < 2) {
+      return;
+    }
+    long newest = log.rows().getLast().terms().index();
+    var rows = new ArrayList<Row>();
+    for (Row row : log.rows()) {
+      long loggedOutAt = mirror.view().marks().loggedOutAt(row.tokenOn(line).signIn());
+      rows.add(loggedOutAt != 0 && loggedOutAt <= newest ? row.asStopped() : row);
+    }
+    keep(log.with(rows, log.sessions()), nowMs);
+  }
+
   /** Takes over logins that were kept in another form. Their ports are in doubt. */
   public void adopt(Line line, List<Row> rows, List<String> started, long nowMs) {
     LineLog log = logOf(line, judge(nowMs));

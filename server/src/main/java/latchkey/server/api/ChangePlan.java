@@ -77,6 +77,7 @@ final class ChangePlan {
   private final PlatformPlan platforms;
   private final UpstreamSpecs upstreams;
   private final SecretWarnings warnings;
+  private List<String> lockWarnings = List.of();
   private final List<String> removalWarnings = new ArrayList<>();
   private final List<String> absent = new ArrayList<>();
   private final Estate after;
@@ -185,8 +186,9 @@ final class ChangePlan {
                 before.devices().notIn(after.devices()), after.devices().notIn(before.devices()))
             .map(Device::name)
             .toList();
-    new BoxLocks(view.marks(), view.retirements(), before, after, edited, view.level())
-        .checkEachKeepsToItsBoxes();
+    var locks = new BoxLocks(view.marks(), view.retirements(), before, after, edited, view.level());
+    locks.checkEachKeepsToItsBoxes();
+    lockWarnings = locks.warnings();
   }
 
   /** The marks tell which of the keys that are given will never work again. */
@@ -215,6 +217,7 @@ final class ChangePlan {
     all.addAll(upstreams.warnings(before, after));
     all.addAll(policyWarnings);
     all.addAll(removalWarnings);
+    all.addAll(lockWarnings);
     return differences.diff(all, revoked);
   }
 

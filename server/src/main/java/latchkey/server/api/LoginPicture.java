@@ -18,6 +18,7 @@ import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
 import latchkey.store.shells.ShellListing.UnnamedRow;
 import latchkey.store.shells.Whereabouts;
+import org.jspecify.annotations.Nullable;
 
 /** Puts the shards' logins into the API's words. */
 record LoginPicture(View view) {
@@ -61,7 +62,8 @@ record LoginPicture(View view) {
         !row.revoked() ? "open" : row.unasked() ? "unstoppable" : "barred",
         row.shells() == 0 ? null : row.shells(),
         LineSpecs.orAbsent(row.where().address()),
-        LineSpecs.orAbsent(row.where().formerAddress()));
+        LineSpecs.orAbsent(row.where().formerAddress()),
+        presentDevice(row.line()));
   }
 
   private LoginsReply.Login of(LoginPage.Listed listed, String region) {
@@ -80,7 +82,13 @@ record LoginPicture(View view) {
             && view.estate().recipientFor(login.line(), view.level()) != null,
         listed.shells() == 0 ? null : listed.shells(),
         LineSpecs.orAbsent(listed.where().address()),
-        LineSpecs.orAbsent(listed.where().formerAddress()));
+        LineSpecs.orAbsent(listed.where().formerAddress()),
+        presentDevice(login.line()));
+  }
+
+  private @Nullable String presentDevice(Line line) {
+    String name = view.estate().underItsPresentRecord(line).device();
+    return name.equals(line.device()) ? null : name;
   }
 
   private static String state(LoginPage.Listed listed) {
