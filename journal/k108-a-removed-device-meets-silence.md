@@ -22,3 +22,5 @@ From level 6 a former key opens a request only to refuse it: FAIL for a command,
 The cost is up to eight sealed secrets for each address, for good, so a rotation of every device's secret adds an entry for each. A secret that was lost before the commit of level 6 is not kept.
 
 `ConnectionTest.aBoxWhoseRecordHasLeftIsDeniedUnderItsOwnKey` and `RemovedResealTest` hold the two halves, and `revocation-removed-device-meets-silence` shows the whole.
+
+`MaintenanceIT` then failed: after a rotation of 300 devices' secrets, `reseal` reported 640 records changed in an estate of 340. It had counted edits, and now counts records. The test is unchanged.

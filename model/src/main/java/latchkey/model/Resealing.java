@@ -10,10 +10,10 @@ import latchkey.wire.Bytes;
 /**
  * What it takes to have every secret of an estate sealed by a keyring's first key.
  *
- * @param edits one for each engineer, device and upstream that another key sealed
- * @param unchanged how many need none
+ * @param changed how many engineers, devices and upstreams have a secret that another key sealed
+ * @param unchanged how many have none
  */
-public record Resealing(List<Edit> edits, int unchanged) {
+public record Resealing(List<Edit> edits, int changed, int unchanged) {
   private record Secrets(String device, List<Bytes> sealed) {
     static Secrets of(Device device) {
       return new Secrets(device.name(), device.sealedSecrets());
@@ -60,7 +60,17 @@ public record Resealing(List<Edit> edits, int unchanged) {
                       .map(it -> again(keyring, Purpose.DEVICE_SECRET, it, old.name())))));
     }
     List<Edit> needed = all.stream().filter(estate::differs).toList();
-    return new Resealing(needed, all.size() - needed.size());
+    int changed = recordsIn(needed);
+    return new Resealing(needed, changed, recordsIn(all) - changed);
+  }
+
+  /** A device's former secrets have edits of their own. */
+  private static int recordsIn(List<Edit> edits) {
+    return (int)
+        edits.stream()
+            .<Object>map(it -> it instanceof Edit.ResealDevice device ? device.name() : it)
+            .distinct()
+            .count();
   }
 
   /** Those of removed records and former addresses. Nobody could mend one that does not open. */

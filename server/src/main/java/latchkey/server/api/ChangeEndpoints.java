@@ -263,7 +263,7 @@ final class ChangeEndpoints implements AutoCloseable {
               return new Planned(
                   plan.edits(),
                   Footprint.EVERYTHING,
-                  new Diff(0, plan.edits().size(), 0, plan.unchanged(), List.of(), List.of()),
+                  new Diff(0, plan.changed(), 0, plan.unchanged(), List.of(), List.of()),
                   Collections.emptyIterator());
             }));
   }
