@@ -10,10 +10,10 @@ import latchkey.wire.Bytes;
 /**
  * What it takes to have every secret of an estate sealed by a keyring's first key.
  *
- * @param changed how many engineers, devices and upstreams have a secret that another key sealed
- * @param unchanged how many have none
+ * @param edits for each engineer, device and upstream that another key sealed
+ * @param unchanged how many need none
  */
-public record Resealing(List<Edit> edits, int changed, int unchanged) {
+public record Resealing(List<Edit> edits, int unchanged) {
   private record Secrets(String device, List<Bytes> sealed) {
     static Secrets of(Device device) {
       return new Secrets(device.name(), device.sealedSecrets());
@@ -60,8 +60,11 @@ public record Resealing(List<Edit> edits, int changed, int unchanged) {
                       .map(it -> again(keyring, Purpose.DEVICE_SECRET, it, old.name())))));
     }
     List<Edit> needed = all.stream().filter(estate::differs).toList();
-    int changed = recordsIn(needed);
-    return new Resealing(needed, changed, recordsIn(all) - changed);
+    return new Resealing(needed, recordsIn(all) - recordsIn(needed));
+  }
+
+  public int changed() {
+    return recordsIn(edits);
   }
 
   /** A device's former secrets have edits of their own. */
