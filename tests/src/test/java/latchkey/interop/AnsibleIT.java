@@ -146,7 +146,11 @@ class AnsibleIT {
   @Test
   void eachKeyHasItsOwnShellThroughNetworkCliAndAResetEndsBoth() throws Exception {
     Tool.CISCO_IOS.require();
-    LabFile.Job other = operators.next();
+    LabFile.Job other =
+        lab.file().jobs().stream()
+            .filter(it -> it.role().equals("read-only"))
+            .findFirst()
+            .orElseThrow();
     try (var router = new Router(home, lab.file(), "west-eos-0", "west")) {
       station.trust(router.knownHostsLine());
       list("west-eos-0", router.port());
