@@ -11,7 +11,9 @@ The table has about fifty forms, written from memory of the vendors' syntax, and
 
 **Rejected.** Masking every word that is no known keyword would hide the names of users, lists and interfaces, which are the evidence. Masking words that look random hides names such as `Radius1Group`, and misses weak secrets.
 
-**What no design can do.** `set name X` on FortiOS is a community in one mode and a policy's name in another, and the request does not say which. A password typed as a command has the bytes of a mistyped command.
+**What no design can do.** A password typed as a command has the bytes of a mistyped command. I first said the same of FortiOS's `set name X`, which is a community in one mode only. A second reader pointed out that the line's earlier records tell the mode, so that is an open bug.
+
+**What a tester of this fix found.** JSON with two spaces after the colon stayed in clear, and so did the key of a Junos policy named `chain`. In `sh -c`, a URL with a port and a later `@` hid the commands between them. All three are mended.
 
 **What is left.** A command that is in no form and has no keyword is still logged whole. The older SNMP and first-hop branches are not in the table yet. NX-OS's `ssh key rsa 2048` loses `rsa`, because `ssh` is taken for a program.
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import latchkey.audit.SimulatedRegion.Host;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,20 @@ class SureCopiesTest {
     taker.start();
     region.scheduler.runFor(10_000);
     assertWhole(region.server);
+  }
+
+  @KnownIssue
+  void norDoesAServerThatReturnsWithAnOlderDisk() {
+    region.refusesAtOnce = true;
+    region.load(6000);
+    region.members.getFirst().machine.process().kill();
+    region.server.destroy();
+    Stored old = region.acknowledged.getFirst();
+    region.server.disk.put(old.place(), old);
+    region.server.start();
+    region.scheduler.runFor(20_000);
+
+    assertThat(unanswered(region.server)).contains("west");
   }
 
   @Test

@@ -63,10 +63,12 @@ final class CommandSecrets {
   /** A password in a URL. Its {@code @} shows where it ends, whatever signs it holds. */
   private static final Pattern IN_A_URL = Pattern.compile("://[^\\s:/]*+:([^\\s]{1,256})@");
 
+  private static final Pattern A_SHELL = Pattern.compile("\\b(?:r?ba|da|z)?sh ");
+
   /** The value holds nothing by which a shell could have left it. */
   private static final Pattern IN_JSON =
       Pattern.compile(
-          "(?i)(?:password|passwd|secret|token|api_?key)\" ?: ?"
+          "(?i)(?:password|passwd|secret|token|api_?key)\"\\s*+:\\s*+"
               + "\"((?:\\\\[\"\\\\/]|\\$(?!\\()|[^\"'`$\\\\\\n]++)*+)\"\\s*+[,}\\]]");
 
   private static final String ASSIGNING =
@@ -113,7 +115,7 @@ final class CommandSecrets {
         };
     var wordEnds = new BitSet();
     hideIn(commands, Feeding.of(Names.fold(value)), hidden, wordEnds);
-    IN_A_URL.matcher(value).results().forEach(url -> hidden.set(url.start(1), url.end(1)));
+    hideInUrls(value, A_SHELL.matcher(value).find() ? wordEnds : new BitSet(), hidden);
     IN_JSON.matcher(value).results().forEach(it -> hidden.set(it.start(1), it.end(1)));
     Matcher inText = INSIDE_A_WORD.matcher(value).useTransparentBounds(true);
     Matcher amongSigns = INSIDE_A_SHELLS_WORD.matcher(value).useTransparentBounds(true);
@@ -128,6 +130,16 @@ final class CommandSecrets {
       }
     }
     return without(hidden, value);
+  }
+
+  /** In a shell, what follows a sign is run, so it must stay readable. */
+  private static void hideInUrls(String value, BitSet wordEnds, BitSet hidden) {
+    Matcher url = IN_A_URL.matcher(value);
+    for (int end = 0; url.find(end); ) {
+      int wordEnd = wordEnds.nextSetBit(url.start(1));
+      end = wordEnd < 0 ? url.end(1) : Math.min(wordEnd, url.end(1));
+      hidden.set(url.start(1), end);
+    }
   }
 
   /**

@@ -236,7 +236,7 @@ final class ConfigurationSecrets {
     String word = command.word(at);
     return (BEFORE_A_NAME.contains(command.word(at - 1))
             && !namesSomebody(at - 1)
-            && !command.word(at - 2).equals("group"))
+            && !command.word(at - 2).matches("group|policy|profile|client"))
         || (at > 0
             && (word.contains("-") || word.contains("_") || word.equals("pass"))
             && !command.asTyped(at).equals(word)

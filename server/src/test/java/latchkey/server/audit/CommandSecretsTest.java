@@ -7,6 +7,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import latchkey.model.Shipped;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -352,6 +353,25 @@ class CommandSecretsTest {
     }
     String arguments = "cmd=" + example.replaceAll("[{}]", "").replace(" ", " cmd-arg=");
     assertThat(mask("details", arguments)).doesNotContain("Canary");
+  }
+
+  @Test
+  void neitherSpacesNorAnOddNameUncoverASecret() {
+    assertThat(onLinux("curl -d '{\"password\"  :  \"Canary\"}' h")).doesNotContain("Canary");
+    check("set security ike policy chain pre-shared-key ascii-text {Canary}", "junos");
+  }
+
+  @Test
+  void aUrlHidesNoLaterCommandOfAShell() {
+    assertThat(onLinux("curl http://h:80/;/tmp/evil;/opt/app@2/run")).contains("/tmp/evil");
+  }
+
+  /** On FortiOS, only the commands before it say that this name is an SNMP community. */
+  @KnownIssue
+  void aSecretWithNoKeywordAndNoFormIsMasked() {
+    mask("command", "config system snmp community");
+
+    assertThat(mask("command", "set name Canary")).doesNotContain("Canary");
   }
 
   @Test
