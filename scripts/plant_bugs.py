@@ -24,7 +24,11 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     ],
     "a-late-witness-hands-nothing-over": [("store/EraCrossing", "&& crosses(part)", "&& false")],
     "a-late-witness-takes-an-early-image": [
-        ("directory/DirectoryClient", "completedFuture(found.index())", "completedFuture(0L)")
+        (
+            "directory/DirectoryClient",
+            "CompletableFuture.completedFuture(found.index())",
+            "completedFuture(0L)",
+        )
     ],
     "a-moved-token-is-unknown": [("store/Tokens", "to = forwarded.get(hash);", "to = null;")],
     "moved-mints-are-numbered-afresh": [
@@ -97,7 +101,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "lease-counted-from-receipt": [
         ("server/Lease", "sentAtMs + renewal.leaseMs()", "loop.monotonicMs() + renewal.leaseMs()")
     ],
-    "lease-of-three-seconds": [("store/Rounds", "long LEASE_MS = 1700", "long LEASE_MS = 3000")],
+    "lease-of-three-seconds": [("store/Renewal", "long LEASE_MS = 1700", "long LEASE_MS = 3000")],
     "one-answer-confirms-a-round": [
         ("store/Rounds", "answered.size() >= 2", "answered.size() >= 1"),
         ("store/Rounds", "checked.size() >= 2;", "checked.size() >= 1;"),
@@ -141,7 +145,8 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     ],
     "no-ceiling": [("model/Standing", "pastCeiling ? STALE", "false ? STALE")],
     "a-shard-ignores-the-senders-index": [
-        ("store/StoreMember", "markIndex() >= markIndex", "true")
+        ("store/StoreMember", "markIndex() >= markIndex,", "true,"),
+        ("store/StoreMember", "markIndex() >= markIndex ||", "true ||"),
     ],
     "one-answer-for-a-batch-of-lines": [
         ("server/LineReads", "lines.summaries().get(i)", "lines.summaries().getFirst()")
@@ -221,7 +226,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "no-login-replaces-a-ports-last": [
         ("store/logins/LineLog", "mint <= row.terms().lastMint()", "true")
     ],
-    "a-restore-leaves-no-doubt": [("store/logins/LoginBook", "doubts++;", "")],
+    "a-restore-leaves-no-doubt": [("store/logins/LoginBook", "doubts.add();", "")],
     "a-moved-port-is-never-shared": [
         ("feed/NameRules", "Tenure tenure = revokedSomewhere ?", "Tenure tenure = false ?")
     ],
