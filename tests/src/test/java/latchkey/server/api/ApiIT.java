@@ -456,7 +456,7 @@ class ApiIT {
         "{'request_id': 'q3', 'id': '" + id + "'}");
     call(200, "/v1/denials", admin, "{'request_id': 'q4', 'id': '" + id + "'}");
     assertThat(call(200, "/v1/requests", job, null).findValuesAsString("state"))
-        .containsExactly("denied");
+        .containsExactly("ended");
   }
 
   private static String device() {
