@@ -112,6 +112,7 @@ final class CallTable {
           new Row("/v1/sso/attempts", "{'redirect_uri': 'http://127.0.0.1:1/callback'}", ANYONE),
           new Row("/v1/sso/proofs", "{'attempt': 'a', 'response': 'b'}", ANYONE),
           get("/v1/cluster", SIGNED_IN),
+          get("/console/reach?index=1", SIGNED_IN),
           get("/v1/homes?region=west", SIGNED_IN),
           get("/v1/whoami", SIGNED_IN),
           get("/v1/requests", SIGNED_IN),
