@@ -9,6 +9,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +25,12 @@ record Release(ClassLoader loader) {
   static Release load(EarlierRelease release, Path scratch)
       throws IOException, InterruptedException {
     Path checkout = release.built();
-    Path tests = checkout.resolve("src/test/java");
+    // From 0.5.0 the simulation is in a module, and its fixtures are in others.
+    List<Path> sources =
+        Stream.of("tests", "base", "model", "cluster", "audit", "server", "")
+            .map(module -> checkout.resolve(module).resolve("src/test/java"))
+            .filter(Files::isDirectory)
+            .toList();
     var path = new ArrayList<>(List.of(checkout.resolve("target/latchkey.jar").toString()));
     Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
         .filter(entry -> entry.matches(".*/(assertj-core|opentest4j|junit-[a-z-]+)-[0-9.]+jar"))
@@ -34,10 +40,10 @@ record Release(ClassLoader loader) {
       "-cp",
       String.join(File.pathSeparator, path),
       "-sourcepath",
-      tests.toString(),
+      String.join(File.pathSeparator, sources.stream().map(Path::toString).toList()),
       "-d",
       scratch.toString(),
-      tests.resolve("latchkey/simulation/random/RandomRun.java").toString()
+      sources.getFirst().resolve("latchkey/simulation/random/RandomRun.java").toString()
     };
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
 
