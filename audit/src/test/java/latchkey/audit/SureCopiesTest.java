@@ -46,6 +46,7 @@ class SureCopiesTest {
   @Test
   void twoMembersOnOneMachineAreOneCopy() {
     region.grow();
+    region.members.removeIf(it -> it.id.equals("west-directory"));
     for (int i = 0; i < 3; i++) {
       region.members.get(i + 3).kernel = region.members.get(i).kernel;
       restart(region.members.get(i + 3));
@@ -87,6 +88,7 @@ class SureCopiesTest {
     assertWhole(region.server);
   }
 
+  @Test
   @KnownIssue
   void norDoesAServerThatReturnsWithAnOlderDisk() {
     region.refusesAtOnce = true;

@@ -367,6 +367,7 @@ class CommandSecretsTest {
   }
 
   /** On FortiOS, only the commands before it say that this name is an SNMP community. */
+  @Test
   @KnownIssue
   void aSecretWithNoKeywordAndNoFormIsMasked() {
     mask("command", "config system snmp community");
