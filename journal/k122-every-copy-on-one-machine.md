@@ -11,3 +11,4 @@
 **Cost.** Two neighbours may both copy the same records, which leaves a spare copy.
 
 **Test.** `SureCopiesTest.twoMembersOnOneMachineAreOneCopy`, and `ShortfallTest`, whose processes now change machines.
+The first at first passed without the fix: it had taken the directory member for a store member.

@@ -90,6 +90,8 @@ class LocalLockIT {
           .contains("ticket 7");
       assertThat(inWest(0, "audit", "--event", "mark", "--json").lines())
           .filteredOn(record -> record.contains("local_lock"))
+          .anyMatch(record -> record.contains("\"asked\""))
+          .filteredOn(record -> !record.contains("\"asked\""))
           .hasSize(4);
       assertThat(fleet.logIn("job-0", router, "tty2")).isEqualTo("yes");
 
