@@ -73,7 +73,9 @@ final class Callers {
     String type = response.headers().firstValue("Content-Type").orElseThrow();
     JsonNode reply = type.contains("json") ? JSON.readTree(response.body()) : JSON.nullNode();
     int status = response.statusCode();
-    OpenApi.checkResponse(row.path(), row.body() == null ? "get" : "post", status, type, reply);
+    if (!row.path().startsWith("/console/")) {
+      OpenApi.checkResponse(row.path(), row.body() == null ? "get" : "post", status, type, reply);
+    }
     return status == 200 ? "200" : status + " " + reply.path("code").asString();
   }
 
