@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import latchkey.consensus.Done;
+import latchkey.model.Device;
 import latchkey.model.Digest;
 import latchkey.model.Estate;
 import latchkey.model.Layout;
@@ -230,11 +231,22 @@ public final class Logins {
         });
   }
 
+  /** Whether a growth or a drain may have taken a token for this line to another shard. */
+  private boolean mayHaveMoved(Line line) {
+    Layout layout = core.around.layout();
+    Device device = core.view().estate().devices().get(line.device());
+    return !layout.growths().all().isEmpty()
+        || (device == null || line.mayBeKeptAnywhere()
+            ? !layout.drains().all().isEmpty()
+            : layout.drains().of(layout.regionOf(device, line)) != null);
+  }
+
+  /** A server that may not serve opens no login, so the shard needs its index only for moves. */
   private CompletableFuture<Redemption> decide(
       StoreCommand.Redeem redeem, StoreClient shard, long startMs, long deadlineMs) {
     var decision =
         shard.prepare(
-            core.mirror.index(),
+            redeem.standing().serves() || mayHaveMoved(redeem.line()) ? core.mirror.index() : 0,
             () -> redeem,
             Redemption.class,
             Turns.Rank.REDEMPTION.place(),

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Outcome.UNKNOWN_TOKEN;
 import static latchkey.simulation.world.Population.BACKUP;
 import static latchkey.simulation.world.Population.ROUTER;
 import static latchkey.simulation.world.Region.WEST;
@@ -40,6 +41,18 @@ class RestoredWitnessTest {
     restore();
 
     assertNeverPermitted();
+  }
+
+  @InWorlds
+  void aTokenThatTheRestoredShardHasLostIsRefused(long seed) {
+    logInAndBackUp(seed);
+    Shell later = world.region(WEST).logIn(BACKUP, ROUTER);
+    revokeAndCut();
+
+    restore();
+    world.runFor(ofSeconds(12));
+
+    assertThat(later.redeemAt(other).await()).isEqualTo(UNKNOWN_TOKEN);
   }
 
   @InWorlds
