@@ -236,7 +236,7 @@ public final class Logins {
     Layout layout = core.around.layout();
     Device device = core.view().estate().devices().get(line.device());
     return !layout.growths().all().isEmpty()
-        || (device == null || line.mayBeKeptAnywhere()
+        || ((device == null || line.mayBeKeptAnywhere())
             ? !layout.drains().all().isEmpty()
             : layout.drains().of(layout.regionOf(device, line)) != null);
   }
