@@ -24,6 +24,7 @@ import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.store.logins.Entry;
 import latchkey.store.logins.EntryTable;
+import latchkey.store.logins.HandedOverLines;
 import latchkey.store.logins.Judge;
 import latchkey.store.logins.LineCloses;
 import latchkey.store.logins.LineLog;
@@ -77,6 +78,10 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
         locked != null
             ? new Judge.Verdict(locked, 0)
             : bookFor(line, nowMs).verdict(line, by, nowMs);
+    if (verdict.refusal() == Refusal.NO_LOGIN
+        && new HandedOverLines(bookFor(line, nowMs), nowMs).mayHaveATokensShell(line, loss)) {
+      verdict = new Judge.Verdict(Refusal.BARRED, 0);
+    }
     return new LineSummary(
         Optional.ofNullable(verdict.refusal()),
         mirror.index(),
@@ -211,7 +216,7 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
               new SessionRecord(
                   SessionRecord.Kind.STOP, stop.line(), stop.task(), stamp.id(), nowMs));
       case StoreCommand.Restart _ -> Done.DONE;
-      case StoreCommand.Vacate(Line line, long index) -> vacate(line, index);
+      case StoreCommand.Vacate(Line line, long index) -> vacate(line, index, nowMs);
       default -> throw Refused.invalid("That has no meaning at this feature level.");
     };
   }
@@ -386,12 +391,16 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
   /**
    * An admin has vouched that no revoked shell is left on the line, unless a mark has come since.
    */
-  private Done vacate(Line line, long index) {
+  private Done vacate(Line line, long index, long nowMs) {
     LineLog log = book.table().get(LineLog.class, book.kept(line));
     if (log != null
         && !mirror.view().names().isPlainRetired(line.user(), line.device())
         && mirror.view().names().plainRetiredAt(line.user(), line.device()) <= index) {
-      book.forget(log);
+      if (mirror.view().names().handedOverAt(line) == 0) {
+        book.forget(log);
+      } else {
+        new HandedOverLines(book, nowMs).vacate(line);
+      }
     }
     return Done.DONE;
   }

@@ -274,7 +274,8 @@ public final class NameRules {
         && (redeemedAt < splitAt(line.device()) || mayBeHitSince(line, redeemedAt));
   }
 
-  private long splitAt(String device) {
+  /** When the device's region was called lost, or 0. */
+  public long splitAt(String device) {
     Device record = view.drains().all().isEmpty() ? null : view.estate().devices().get(device);
     return record == null ? 0 : view.drains().splitAt(record.region());
   }
@@ -295,6 +296,15 @@ public final class NameRules {
     return line.number() == 0
         && hasAnUpstream(line.device())
         && !isPlainRetired(line.user(), line.device());
+  }
+
+  /**
+   * The index at which an upstream took over the line's name, if tokens could open shells under it
+   * until then; or 0.
+   */
+  public long handedOverAt(Line line) {
+    long index = retirements.ofDevice(line.device()).handedOverAt();
+    return index != 0 && line.kind() != LineKind.UNASKED && isLeftToAnUpstream(line) ? index : 0;
   }
 
   /** A new era moves the horizon too, though no time has passed. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import latchkey.wire.Feature;
@@ -61,22 +62,36 @@ final class AddressChange {
       pass(address, before.deviceAt(address), after.deviceAt(address));
     }
     if (!after.upstreams().isEmpty()) {
-      after.devices().notIn(before.devices()).filter(this::gainsAnUpstream).forEach(this::handOver);
+      after
+          .devices()
+          .notIn(before.devices())
+          .filter(this::leavesShellsToAnUpstream)
+          .forEach(this::handOver);
     }
   }
 
-  private boolean gainsAnUpstream(Device now) {
+  private boolean leavesShellsToAnUpstream(Device now) {
     Device was = before.devices().get(now.name());
-    return now.hasAnUpstream() && was != null && !was.hasAnUpstream();
+    return now.hasAnUpstream()
+        && was != null
+        && (!was.hasAnUpstream()
+            || (old.ofDevice(now.name()).mayHaveTokensShells()
+                && !Objects.equals(
+                    before.lineages().of(now.name()), after.lineages().of(now.name()))));
   }
 
   /**
    * A token's shell under a plain name would pass for one of the upstream's, and so outlast its
-   * logout and its expiry.
+   * logout and its expiry. The device's shard knows each such shell, unless the box has had another
+   * record or place. Then only an admin can vouch that none is open.
    */
   private void handOver(Device device) {
     if (retiresForUpstreams) {
-      Retirements.change(devices, device.name(), it -> it.withoutPlainNames(index));
+      boolean isKnown = after.lineages().of(device.name()) == null;
+      Retirements.change(
+          devices,
+          device.name(),
+          it -> isKnown ? it.handedOver(index) : it.withoutPlainNames(index));
     }
   }
 
@@ -131,7 +146,11 @@ final class AddressChange {
                     new Passing(address, name, to, from == null ? known.leftAt() : index)));
     long sweptInside = address.isHost() ? 0 : ofAnother.map(Retirement::boxSweptAt).orElse(0L);
     renameSignIns(to, Math.max(sweptAt, sweptInside));
-    if (to.hasAnUpstream() && giver.isPresent() && (from == null || !from.hasAnUpstream())) {
+    if (to.hasAnUpstream()
+        && giver.isPresent()
+        && (from == null
+            || !from.hasAnUpstream()
+            || ofAnother.filter(Retirement::mayHaveTokensShells).isPresent())) {
       handOver(to);
     }
     boolean taken = before.devices().get(to.name()) != null && !keepsItsLines(from, to);

@@ -17,6 +17,7 @@ import latchkey.wire.Since;
  *     retiredAt}
  * @param boxSweptAt the newest {@link Tenure#sweptAt} of any address that the device has taken
  * @param outlived no sign-in with an earlier epoch has logged in since its names were retired
+ * @param handedOverAt the newest edit that gave the device an upstream, and left its plain names
  */
 public record Retirement(
     String name,
@@ -28,11 +29,12 @@ public record Retirement(
     long closeSaw,
     long sweptAt,
     @Since(6) long boxSweptAt,
-    @Since(6) long outlived) {
+    @Since(6) long outlived,
+    @Since(6) long handedOverAt) {
   public static final Retirement NONE = none("");
 
   static Retirement none(String name) {
-    return new Retirement(name, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    return new Retirement(name, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
   }
 
   /** Whether the plain name waits for a close. */
@@ -40,14 +42,39 @@ public record Retirement(
     return retiredAt > closedAt;
   }
 
+  /** Whether no admin has vouched for the device since it was given an upstream. */
+  public boolean mayHaveTokensShells() {
+    return handedOverAt > closedAt;
+  }
+
   Retirement retired(long index) {
     return new Retirement(
-        name, index, index, endedAt, crossedAt, closedAt, closeSaw, index, boxSweptAt, outlived);
+        name,
+        index,
+        index,
+        endedAt,
+        crossedAt,
+        closedAt,
+        closeSaw,
+        index,
+        boxSweptAt,
+        outlived,
+        handedOverAt);
   }
 
   Retirement withoutStandingNames(long index) {
     return new Retirement(
-        name, index, index, endedAt, crossedAt, closedAt, closeSaw, sweptAt, boxSweptAt, outlived);
+        name,
+        index,
+        index,
+        endedAt,
+        crossedAt,
+        closedAt,
+        closeSaw,
+        sweptAt,
+        boxSweptAt,
+        outlived,
+        handedOverAt);
   }
 
   Retirement withoutPlainNames(long index) {
@@ -61,7 +88,23 @@ public record Retirement(
         closeSaw,
         sweptAt,
         boxSweptAt,
-        outlived);
+        outlived,
+        handedOverAt);
+  }
+
+  Retirement handedOver(long index) {
+    return new Retirement(
+        name,
+        retiredAt,
+        retaggedAt,
+        endedAt,
+        crossedAt,
+        closedAt,
+        closeSaw,
+        sweptAt,
+        boxSweptAt,
+        outlived,
+        index);
   }
 
   Retirement retagged(long index) {
@@ -75,7 +118,8 @@ public record Retirement(
         closeSaw,
         sweptAt,
         boxSweptAt,
-        outlived);
+        outlived,
+        handedOverAt);
   }
 
   Retirement ended(long index) {
@@ -89,7 +133,8 @@ public record Retirement(
         closeSaw,
         sweptAt,
         boxSweptAt,
-        outlived);
+        outlived,
+        handedOverAt);
   }
 
   Retirement crossed(long index) {
@@ -103,7 +148,8 @@ public record Retirement(
         closeSaw,
         sweptAt,
         boxSweptAt,
-        outlived);
+        outlived,
+        handedOverAt);
   }
 
   Retirement withABoxSweptAt(long index) {
@@ -117,7 +163,8 @@ public record Retirement(
         closeSaw,
         sweptAt,
         Math.max(index, boxSweptAt),
-        outlived);
+        outlived,
+        handedOverAt);
   }
 
   Retirement outliving(long epoch) {
@@ -131,7 +178,8 @@ public record Retirement(
         closeSaw,
         sweptAt,
         boxSweptAt,
-        Math.max(epoch, outlived));
+        Math.max(epoch, outlived),
+        handedOverAt);
   }
 
   Retirement closed(long index, long saw) {
@@ -145,6 +193,7 @@ public record Retirement(
         Math.max(saw, closeSaw),
         sweptAt,
         boxSweptAt,
-        outlived);
+        outlived,
+        handedOverAt);
   }
 }

@@ -72,7 +72,8 @@ enum NameRule {
         it.closeSaw(),
         Math.min(index, it.sweptAt()),
         it.boxSweptAt(),
-        it.outlived());
+        it.outlived(),
+        it.handedOverAt());
   }
 
   private Tenure ofAddress(Tenure it) {

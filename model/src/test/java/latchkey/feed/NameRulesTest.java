@@ -79,16 +79,15 @@ class NameRulesTest {
   }
 
   @Test
-  void aNewUpstreamRetiresItsDevicesPlainNamesAndNoOthers() {
+  void aNewUpstreamRetiresNoNameAndNorDoesANewAddress() {
     mirror.step(new Delta.Raised(Feature.RETIRING_FOR_UPSTREAMS.level()));
     Login ofASignIn = logIn(signIn(), X);
     Login standing = logIn(signIn(), X, LoginName.standing(ALICE, 0));
 
     mirror.step(withAnUpstream("a", X));
 
-    assertThat(rules().isPlainRetired("anybody", "a")).isTrue();
+    assertThat(rules().isPlainRetired("anybody", "a")).isFalse();
     assertThat(fates(ofASignIn, standing)).containsOnly(LIVE);
-    mirror.step(new Delta.Closed(List.of(Subject.device("a")), false, mirror.index()));
     mirror.step(withAnUpstream("a", FRESH));
     assertThat(rules().isPlainRetired("anybody", "a")).isFalse();
   }

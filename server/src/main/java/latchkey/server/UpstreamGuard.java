@@ -61,13 +61,19 @@ public final class UpstreamGuard {
     return admit(
         asker,
         named ->
-            requireNoRevokedLogin(named)
-                .exceptionallyCompose(
-                    failure ->
-                        Refused.reasonOf(failure).undecided()
-                                || !Feature.VACATED_LINES.isOnAt(core.mirror.level())
-                            ? failedFuture(failure)
-                            : vacate(named).thenCompose(_ -> requireNoRevokedLogin(named))));
+            isHandedOver(named)
+                ? vacate(named).thenCompose(_ -> requireNoRevokedLogin(named))
+                : requireNoRevokedLogin(named)
+                    .exceptionallyCompose(
+                        failure ->
+                            Refused.reasonOf(failure).undecided()
+                                    || !Feature.VACATED_LINES.isOnAt(core.mirror.level())
+                                ? failedFuture(failure)
+                                : vacate(named).thenCompose(_ -> requireNoRevokedLogin(named))));
+  }
+
+  private boolean isHandedOver(Asker asker) {
+    return core.view().names().handedOverAt(asker.line()) != 0;
   }
 
   private CompletableFuture<Done> vacate(Asker asker) {
@@ -98,12 +104,12 @@ public final class UpstreamGuard {
                 .thenApply(_ -> upstreamOf(named)));
   }
 
-  /** A login that died stays dead after its name is closed. */
+  /** A login that died stays dead after its name is closed, and a token's stays ended. */
   private CompletableFuture<Void> requireNoRevokedLogin(Asker asker) {
     Line line = asker.line();
     boolean wasEverRevoked = core.view().names().retaggedAt(line.user(), line.device()) != 0;
     if (!asker.device().platform().mayAskAboutCommands()
-        || (!wasEverRevoked && core.knowledge().isWhole())) {
+        || (!wasEverRevoked && !isHandedOver(asker) && core.knowledge().isWhole())) {
       return completedFuture(null);
     }
     return naming

@@ -163,7 +163,6 @@ class UpstreamIT {
     add(platform, "");
     assertThat(plain.logIn(mint().token())).startsWith("PASS");
     assertThat(apply(device(platform, "old"))).contains("plain login names go to an upstream");
-    close("--device", router);
     TokenReply token = mint();
     RouterShell tagged = shellOf(token.user());
     assertThat(tagged.logIn(token.token())).startsWith("PASS");
@@ -228,7 +227,9 @@ class UpstreamIT {
     add(platform, "");
     String signIn = signIn();
     assertThat(plain.logIn(client.mint(signIn, router).join().token())).startsWith("PASS");
-    assertThat(apply(device(platform, "old"))).contains("logins close --device " + router);
+    apply(device(platform, "old"));
+    assertThat(shellOf("colleague").logIn(PASSWORD)).startsWith("PASS");
+    assertThat(shellOf("colleague").run("show version")).startsWith("PASS");
 
     String id = client.whoami(signIn).join().signIn();
     var logout = MarkSpec.of("logout", SubjectKind.SIGN_IN, id, null);
@@ -310,7 +311,6 @@ class UpstreamIT {
         .contains("There is no upstream odl");
 
     apply(device("ios", "old"));
-    close("--device", router);
     assertThat(
             latchkey("apply", file(device("ios", "")), "--key-file", dir.resolve("stock.key"))
                 .output())

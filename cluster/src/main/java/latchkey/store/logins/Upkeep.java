@@ -137,7 +137,8 @@ public final class Upkeep {
       for (Row row : Lists.keeping(judge.afterCloses(log).rows(), Row::mayBeOpen)) {
         boolean hit = judge.mayBeHit(log, row);
         if (hit || row.listed()) {
-          book.note(principals, judge.view().index(), hit, row.terms().index() - 1, judge.nowMs());
+          long since = HandedOverLines.noted(judge.view(), line, row);
+          book.note(principals, since, hit, row.terms().index() - 1, judge.nowMs());
         }
       }
     }

@@ -80,7 +80,7 @@ record UpstreamSpecs(DeviceSecrets secrets, int level) {
             .toList();
     return SecretWarnings.warning(
             Feature.RETIRING_FOR_UPSTREAMS.isOnAt(level)
-                ? "Devices whose plain login names go to an upstream only after 'latchkey logins close --device'. First end each shell that a token opened under one, revoked or not"
+                ? "Devices whose plain login names go to an upstream. One whose box has had another record, platform or region first needs 'latchkey logins close --device'"
                 : "Devices whose plain login names go to an upstream, with any shell that a token opened under one. Check with 'latchkey logins' that none is open",
             names)
         .toList();
