@@ -21,6 +21,6 @@ Asking the shard had been rejected because it forgets. But it knows when it does
 **What is left.** A connection that is kept open with no session is forgotten once its login expires, and its next session is the upstream's to judge. The close had the same hole, since nothing lists such a connection.
 A device that gained its upstream below level 6 has no note.
 
-**A wrong guess.** I took a new address for a move. A host keeps its lines through that, so it needs no close.
+**A wrong guess.** I first retired the names of any record with a lineage. A new address gives it one too, but a host keeps its lines through that.
 
 **Tests.** `HandedOverLinesTest`, and `UpstreamIT.aTokensShellFromBeforeTheSwitchDoesNotOutlastItsLogout`.

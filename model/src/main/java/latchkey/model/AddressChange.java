@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import latchkey.wire.Feature;
@@ -75,9 +74,21 @@ final class AddressChange {
     return now.hasAnUpstream()
         && was != null
         && (!was.hasAnUpstream()
-            || (old.ofDevice(now.name()).mayHaveTokensShells()
-                && !Objects.equals(
-                    before.lineages().of(now.name()), after.lineages().of(now.name()))));
+            || (old.ofDevice(now.name()).mayHaveTokensShells() && !hasAllItsLines(now)));
+  }
+
+  /** Whether its shard keeps each line that its box has ever had as it would keep a new one. */
+  private boolean hasAllItsLines(Device now) {
+    Lineage lineage = after.lineages().of(now.name());
+    return lineage == null
+        || after
+            .lineages()
+            .placesLeftSince(lineage, -1)
+            .allMatch(
+                it ->
+                    it.equals(new Place(now.name(), it.prefix(), now.platform(), now.region()))
+                        && (it.prefix().equals(now.prefix())
+                            || (it.prefix().isHost() && now.prefix().isHost())));
   }
 
   /**
@@ -87,7 +98,7 @@ final class AddressChange {
    */
   private void handOver(Device device) {
     if (retiresForUpstreams) {
-      boolean isKnown = after.lineages().of(device.name()) == null;
+      boolean isKnown = hasAllItsLines(device);
       Retirements.change(
           devices,
           device.name(),
