@@ -39,6 +39,7 @@ final class Columns {
       List.of("ipaddress", "primaryip", "ipv4address", "primaryip4", "ipv6address", "primaryip6");
 
   private static final List<String> DASHES = List.of("—", "&mdash;");
+  private static final List<String> EXPORTED_ONLY = List.of("role", "site", "status", "tags");
   private static final List<String> GROUPED_BY = List.of("role", "site");
 
   private final List<String> names;
@@ -71,11 +72,15 @@ final class Columns {
     return names.size();
   }
 
-  /** The last column's cell, if that column is for an address with its subnet's mask. */
-  Optional<String> addressAtTheEnd(List<String> row) {
-    return INTERFACE_ADDRESSES.contains(names.getLast())
-        ? cell(row, names.getLast())
-        : Optional.empty();
+  /** Whether a longer last cell could mean something else. No address goes on after its mask. */
+  boolean mayEndTooSoon(List<String> row) {
+    String last = names.getLast();
+    boolean isRead =
+        OwnHeader.isAField(last)
+            || (exported && (INTERFACE_ADDRESSES.contains(last) || EXPORTED_ONLY.contains(last)));
+    return row.size() == count()
+        && isRead
+        && !(INTERFACE_ADDRESSES.contains(last) && row.getLast().contains("/"));
   }
 
   List<String> faults() {

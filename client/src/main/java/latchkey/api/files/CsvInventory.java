@@ -27,8 +27,7 @@ final class CsvInventory {
   private @Nullable Columns columns;
   private int line = 1;
   private int rowsRead;
-  private boolean lastRowLacksItsMask;
-  private boolean rowsEndInMasks;
+  private boolean lastRowMayBeCut;
 
   private CsvInventory(Path file, EstateFiles estate) {
     this.file = file;
@@ -54,10 +53,10 @@ final class CsvInventory {
       while ((columns != null || line <= HEADER_WITHIN_LINES) && rows.nextToken() != null) {
         row(cells(rows));
       }
-      if (lastRowLacksItsMask && !endsWithLineEnd()) {
+      if (lastRowMayBeCut && !endsVisibly()) {
         estate.error(
             new Origin(file, line),
-            "The file seems cut short: its last row has no line end, and lacks its address's mask.");
+            "The file may be cut short: its last row has no line end. If it is whole, add one.");
       }
     } catch (JacksonException e) {
       if (columns != null) {
@@ -69,11 +68,11 @@ final class CsvInventory {
     return columns != null;
   }
 
-  /** In UTF-16 a zero may follow it. */
-  private boolean endsWithLineEnd() throws IOException {
+  /** With a line end or a closing quote. In UTF-16 a zero may follow that. */
+  private boolean endsVisibly() throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
       in.skipNBytes(Files.size(file) - 2);
-      return new String(in.readAllBytes(), ISO_8859_1).matches("(?s).[\r\n]|[\r\n]\0");
+      return new String(in.readAllBytes(), ISO_8859_1).matches("(?s).[\r\n\"]|[\r\n\"]\0");
     }
   }
 
@@ -88,16 +87,10 @@ final class CsvInventory {
     return cells;
   }
 
-  private boolean lacksItsMask(List<String> cells, Columns header) {
-    String address = header.addressAtTheEnd(cells).orElse("");
-    rowsEndInMasks |= address.contains("/");
-    return rowsEndInMasks && !address.isEmpty() && !address.contains("/");
-  }
-
   private void row(List<String> cells) {
     var origin = new Origin(file, line);
     boolean isEmpty = cells.stream().allMatch(String::isEmpty);
-    lastRowLacksItsMask = columns != null && lacksItsMask(cells, columns);
+    lastRowMayBeCut = columns != null && !isEmpty && columns.mayEndTooSoon(cells);
     if (columns == null) {
       columns = Columns.in(cells, estate);
       if (columns != null) {

@@ -26,11 +26,11 @@ final class OwnHeader {
   private OwnHeader() {}
 
   static List<String> unknownIn(List<String> names) {
-    return names.stream()
-        .filter(
-            name ->
-                !name.isEmpty() && FIELDS.stream().map(OwnHeader::column).noneMatch(name::equals))
-        .toList();
+    return names.stream().filter(name -> !name.isEmpty() && !isAField(name)).toList();
+  }
+
+  static boolean isAField(String name) {
+    return FIELDS.stream().map(OwnHeader::column).anyMatch(name::equals);
   }
 
   /** An error for each unknown column that is nearly a field which the header lacks. */
