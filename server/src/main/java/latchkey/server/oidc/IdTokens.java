@@ -72,6 +72,9 @@ final class IdTokens {
         && options.requireAmr().stream().noneMatch(methods::contains)) {
       throw refused("shows no second factor: its amr has none of " + options.requireAmr());
     }
+    if (options.mayLackASecondFactor() && methods.equals(List.of("pwd"))) {
+      throw refused("shows no second factor: its amr has only a password");
+    }
     long checkedAtS = claims.getClaim("auth_time") instanceof Number time ? time.longValue() : 0;
     long ageS = Instant.now().getEpochSecond() - checkedAtS;
     if (options.maxAgeS().filter(most -> ageS > most + CLOCK_SKEW_S).isPresent()) {

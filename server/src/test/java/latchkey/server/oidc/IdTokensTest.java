@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import latchkey.model.Refused;
 import latchkey.model.SsoIdentity;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** Tokens that no sound provider gives. {@code IdentityIT} has those of a real one. */
@@ -96,6 +97,29 @@ class IdTokensTest {
   }
 
   @Test
+  void aPasswordAloneIsRefusedThoughTheServerDemandsNothing() throws Exception {
+    Map<String, Object> claims = good();
+    assertThat(demandingNothing(false).identityIn(signed(claims, key), "nonce")).isNotNull();
+    claims.put("amr", List.of("pwd"));
+    JWT weak = signed(claims, key);
+
+    assertThatThrownBy(() -> demandingNothing(false).identityIn(weak, "nonce"))
+        .hasMessageContaining("second factor");
+    assertThat(demandingNothing(true).identityIn(weak, "nonce")).isNotNull();
+  }
+
+  @KnownIssue
+  @Test
+  void soIsATokenThatNamesNoMethod() throws Exception {
+    Map<String, Object> claims = good();
+    claims.keySet().removeAll(List.of("acr", "amr"));
+    JWT silent = signed(claims, key);
+
+    assertThatThrownBy(() -> demandingNothing(false).identityIn(silent, "nonce"))
+        .isInstanceOf(Refused.class);
+  }
+
+  @Test
   void onlyTheProvidersKeySigns() throws Exception {
     var claims = JWTClaimsSet.parse(good());
     var shared = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
@@ -116,6 +140,23 @@ class IdTokensTest {
                 "http://127.0.0.1.example:1/callback",
                 "https://console.example/back/more"))
         .noneMatch(OPTIONS::allowsRedirectTo);
+  }
+
+  private IdTokens demandingNothing(boolean vouched) {
+    var options =
+        new OidcOptions(
+            ISSUER,
+            "latchkey",
+            Optional.empty(),
+            Optional.empty(),
+            List.of(),
+            "oid",
+            List.of(),
+            List.of(),
+            vouched,
+            Optional.empty(),
+            List.of());
+    return new IdTokens(options, new ImmutableJWKSet<>(new JWKSet(key.toPublicJWK())));
   }
 
   private void assertRefused(JWT token) throws Exception {
