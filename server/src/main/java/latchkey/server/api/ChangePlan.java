@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import latchkey.api.ChangesRequest;
 import latchkey.api.DeviceSpec;
 import latchkey.api.Diff;
+import latchkey.api.GrantSpec;
 import latchkey.api.RecordKind;
 import latchkey.api.Removals;
 import latchkey.directory.Footprint;
@@ -418,6 +419,26 @@ final class ChangePlan {
     edits.add(new Edit.PutGrant(grant));
   }
 
+  /**
+   * A list that a template has left empty must not pass for no limit at all. But an export writes a
+   * grant that has no such list in the same way, so only a stored one shows the difference.
+   */
+  private static void checkEmptyGroups(GrantSpec spec, Grant grant, @Nullable Grant old) {
+    if (spec.deviceGroups() != null
+        && hasNoListToNarrow(grant)
+        && old != null
+        && !hasNoListToNarrow(old)) {
+      throw Refused.invalid(
+          "'device_groups' is empty. Fill it in, or leave it out to take every device that is in 'all_device_groups'.");
+    }
+  }
+
+  private static boolean hasNoListToNarrow(Grant grant) {
+    return grant.deviceGroups().isEmpty()
+        && grant.devices().isEmpty()
+        && !grant.allDeviceGroups().isEmpty();
+  }
+
   /** A mistyped name would give the role to whoever takes that name later. */
   private void checkNamesInGrants(ChangesRequest request, Specs specs) {
     flaws.each(
@@ -426,6 +447,7 @@ final class ChangePlan {
         (spec, _) -> {
           Grant grant = specs.grant(spec);
           Grant old = before.policy().grants().get(grant.name());
+          checkEmptyGroups(spec, grant, old);
           Set<String> hadBefore = old == null ? Set.of() : Set.copyOf(old.devices());
           Stream.concat(
                   grant

@@ -100,6 +100,9 @@ public record RecordedEdits(Keyring keyring, Layout layout, String standInSecret
             principal.withObjectProperty("sso");
             principal.withObjectProperty("synced");
           }
+          if (after.has("all_device_groups") && after.path("device_groups").isEmpty()) {
+            ((ObjectNode) after).remove("device_groups");
+          }
           request.withArrayProperty(list).add(after);
         }
       }

@@ -45,6 +45,7 @@ import latchkey.model.Passwords;
 import latchkey.model.Prefix;
 import latchkey.model.Role;
 import latchkey.server.api.http.Rejection;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Bytes;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
@@ -691,6 +692,33 @@ class ChangePlanTest {
 
     assertThatThrownBy(() -> apply("'devices': [%s]", fleetIn.apply(2)))
         .hasMessageContaining("Apply it in parts");
+  }
+
+  @Test
+  void anEmptyListOfDeviceGroupsWidensNoGrant() {
+    String grant =
+        "'grants': [{'name': 'g', 'role': 'r', 'principal_groups': ['noc'], 'all_device_groups': ['core']%s}]";
+    apply("'roles': [{'name': 'r', 'privilege': 1, 'rules': []}]");
+    apply(grant, ", 'device_groups': ['leeds']");
+    assertThatThrownBy(() -> apply(grant, ", 'device_groups': []"))
+        .hasMessageContaining("is empty");
+
+    apply(grant, "");
+
+    assertThat(apply(grant, ", 'device_groups': []").entries()).isEmpty();
+  }
+
+  /** These are also the bytes of an export, which must apply to a new cluster. */
+  @KnownIssue
+  @Test
+  void norDoesOneAddAWideGrant() {
+    apply("'roles': [{'name': 'r', 'privilege': 1, 'rules': []}]");
+
+    assertThatThrownBy(
+            () ->
+                apply(
+                    "'grants': [{'name': 'g', 'role': 'r', 'principal_groups': ['noc'], 'all_device_groups': ['core'], 'device_groups': []}]"))
+        .hasMessageContaining("is empty");
   }
 
   private static String engineer(String name, String codeSecret) {
