@@ -42,7 +42,7 @@ public final class ApiServer implements AutoCloseable {
       PrometheusRegistry metrics,
       RequestMetrics requests)
       throws IOException {
-    var changes = new ChangeEndpoints(broker);
+    var changes = new ChangeEndpoints(broker, auditSearch);
     var reads = new ReadEndpoints(broker);
     var endpoints = new ArrayList<Endpoint>(changes.all());
     endpoints.addAll(reads.all());

@@ -28,6 +28,7 @@ import latchkey.api.LocksReply;
 import latchkey.api.ResealRequest;
 import latchkey.api.SubjectKind;
 import latchkey.api.SyncRequest;
+import latchkey.audit.ClusterSearch;
 import latchkey.directory.ChangeRules;
 import latchkey.directory.Footprint;
 import latchkey.directory.Locks;
@@ -36,6 +37,7 @@ import latchkey.model.Authority;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
+import latchkey.model.FormerNames;
 import latchkey.model.Inviter;
 import latchkey.model.LocalLock;
 import latchkey.model.Need;
@@ -68,8 +70,10 @@ final class ChangeEndpoints implements AutoCloseable {
   private final ExecutorService changeWorker = worker("api-changes", 16);
 
   private final EstateEdits edits;
+  private final RemovedHolders removedHolders;
 
-  ChangeEndpoints(Broker broker) {
+  ChangeEndpoints(Broker broker, ClusterSearch audit) {
+    removedHolders = new RemovedHolders(search -> audit.search(search, Set.of()));
     edits = new EstateEdits(broker, changeWorker);
     this.broker = broker;
   }
@@ -204,13 +208,25 @@ final class ChangeEndpoints implements AutoCloseable {
     var body = new DigestInputStream(call.body(), Digest.sha256());
     SyncRequest request = Bodies.read(body, SyncRequest.class);
     String caller = SignIn.verify(call.bearer(), broker.keyring()).orElseThrow().principal();
+    Digest content = Digest.of(body.getMessageDigest().digest());
+    return removedHolders
+        .in(broker.view())
+        .thenComposeAsync(removed -> sync(call, request, content, caller, removed), changeWorker);
+  }
+
+  private CompletableFuture<ChangeReply> sync(
+      Call call,
+      SyncRequest request,
+      Digest content,
+      String caller,
+      List<FormerNames.Holder> removed) {
     return edits.edit(
         call,
         new Editing(
             Need.SYNC,
             IfLate.A_CHANGE_OF_ITS_RECORDS,
             Specs.requestId(request.requestId()),
-            Digest.of(body.getMessageDigest().digest()),
+            content,
             request.dryRun(),
             ground -> {
               View view = ground.basis().view();
@@ -218,7 +234,7 @@ final class ChangeEndpoints implements AutoCloseable {
               if (!caller.equals(request.job())) {
                 ground.authority().require(Need.ADMIN);
               }
-              var plan = new SyncPlan(request, view, mayBeLocked(view, ground.local()));
+              var plan = new SyncPlan(request, view, mayBeLocked(view, ground.local()), removed);
               if (request.dryRun()) {
                 checkAsTheDirectory(ground, plan.edits(), plan.after());
               }

@@ -73,8 +73,15 @@ final class SyncPlan {
   private final List<String> revoked;
   private final Differences differences;
 
-  /** {@code mayBeLocked} is true of every name while a region's local locks are unknown. */
-  SyncPlan(SyncRequest request, View view, Predicate<String> mayBeLocked) {
+  /**
+   * @param mayBeLocked is true of every name while a region's local locks are unknown
+   * @param removed see {@link RemovedHolders}
+   */
+  SyncPlan(
+      SyncRequest request,
+      View view,
+      Predicate<String> mayBeLocked,
+      List<FormerNames.Holder> removed) {
     before = view.estate();
     level = view.level();
     this.mayBeLocked = mayBeLocked;
@@ -85,7 +92,12 @@ final class SyncPlan {
     all.forEach(it -> it.sso().ifPresent(identity -> holders.put(identity, it.name())));
     all.forEach(
         it -> FormerNames.keysOf(it.synced(), it.sso()).forEach(key -> noteName(key, it.name())));
-    view.marks().formerNames().notes().forEach(it -> noteName(it.key(), it.name()));
+    view.marks()
+        .formerNames()
+        .notes()
+        .filter(it -> !it.key().isEmpty())
+        .forEach(it -> noteName(it.key(), it.name()));
+    removed.forEach(it -> noteName(it.key(), it.name()));
     List<Principal> kept = all.stream().filter(scope::keeps).toList();
     Set<String> staying =
         people.values().stream()
@@ -298,7 +310,9 @@ final class SyncPlan {
   /** Warns if so. */
   private boolean isLockedUnderAnother(String name, Person person) {
     Optional<String> other =
-        FormerNames.keysOf(Optional.of(person.synced()), person.sso()).stream()
+        Stream.concat(
+                FormerNames.keysOf(Optional.of(person.synced()), person.sso()).stream(),
+                Stream.of(RemovedHolders.ANYBODY))
             .flatMap(key -> lockedNames.getOrDefault(key, Set.of()).stream())
             .filter(it -> !it.equals(name))
             .findFirst();

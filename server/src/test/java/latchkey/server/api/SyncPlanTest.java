@@ -10,11 +10,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.api.Diff;
+import latchkey.api.RecordKind;
 import latchkey.api.SyncRequest;
+import latchkey.audit.ClusterSearch;
+import latchkey.audit.Found;
 import latchkey.directory.Footprint;
+import latchkey.feed.Delta;
+import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.AdminRight;
 import latchkey.model.Authority;
@@ -26,6 +32,7 @@ import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
 import latchkey.model.Grant;
 import latchkey.model.Inviter;
+import latchkey.model.Mark;
 import latchkey.model.Marks;
 import latchkey.model.Passwords;
 import latchkey.model.Platform;
@@ -35,6 +42,7 @@ import latchkey.model.Prefix;
 import latchkey.model.Principal;
 import latchkey.model.Role;
 import latchkey.model.SsoIdentity;
+import latchkey.model.Subject;
 import latchkey.model.Synced;
 import latchkey.server.api.http.Rejection;
 import latchkey.testing.KnownIssue;
@@ -44,6 +52,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A sync follows the list of people, and gains its job nothing that an admin did not give it. */
 class SyncPlanTest {
@@ -53,6 +62,8 @@ class SyncPlanTest {
   private final Set<String> locked = new HashSet<>();
   private Estate estate = Estate.EMPTY;
   private Marks marks = Marks.NONE;
+  private String auditLog = "";
+  private List<String> silent = List.of();
   private int level = Level.NEWEST;
 
   @BeforeEach
@@ -405,18 +416,58 @@ class SyncPlanTest {
         .contains(new Footprint.Named(Footprint.Kind.PRINCIPAL, JOB));
   }
 
-  @KnownIssue
   @Test
   void aLockHoldsThroughARemovalFromBeforeLevelSix() {
-    level = 5;
-    sync(known("ann", "a"));
-    locked.add("ann");
-    edit(new Edit.RemovePrincipal("ann"));
-    level = 6;
+    removeALockedAnnAtLevelFive();
+
+    syncFrom(ISSUER, List.of(person("ann", "ann2", "noc"), known("bob", "b")));
+
+    assertThat(names()).contains("bob").doesNotContain("ann2");
+  }
+
+  @Test
+  void andNobodyJoinsWhileItsRecordMayBeInASilentRegion() {
+    removeALockedAnnAtLevelFive();
+    auditLog = "";
+    silent = List.of("east");
 
     sync(person("ann", "ann2", "noc"));
 
     assertThat(names()).doesNotContain("ann2");
+  }
+
+  @KnownIssue
+  @Test
+  void orIfTheRetentionHasDeletedThatRecord() {
+    removeALockedAnnAtLevelFive();
+    auditLog = "";
+
+    sync(person("ann", "ann2", "noc"));
+
+    assertThat(names()).doesNotContain("ann2");
+  }
+
+  private void removeALockedAnnAtLevelFive() {
+    level = 5;
+    sync(known("ann", "a"));
+    locked.add("ann");
+    Estate before = estate;
+    edit(new Edit.RemovePrincipal("ann"));
+    var mirror = new Mirror();
+    mirror.step(new Delta.Marked(List.of(new Mark(Mark.Kind.LOCK, Subject.principal("ann"), 0))));
+    marks = mirror.view().marks();
+    List<String> fields =
+        new Differences(before, estate, it -> it == RecordKind.PRINCIPAL ? Set.of("ann") : Set.of())
+            .auditRecords()
+            .next();
+    var record = JsonMapper.shared().createObjectNode();
+    for (int at = 0; at < fields.size(); at += 2) {
+      if (!fields.get(at + 1).isEmpty()) {
+        record.put(fields.get(at), fields.get(at + 1));
+      }
+    }
+    auditLog = record + "\n";
+    level = 6;
   }
 
   private void promote(String name) {
@@ -441,10 +492,14 @@ class SyncPlanTest {
   }
 
   private SyncPlan planOf(String issuer, List<SyncRequest.Person> people) {
+    var view = new View(1, level, estate, marks, Map.of());
+    var page =
+        new ClusterSearch.Answer(new Found(auditLog, Optional.empty()), Set.copyOf(silent), silent);
     return new SyncPlan(
         new SyncRequest("id", false, JOB, issuer, people, null),
-        new View(1, level, estate, marks, Map.of()),
-        locked::contains);
+        view,
+        locked::contains,
+        new RemovedHolders(_ -> CompletableFuture.completedFuture(page)).in(view).join());
   }
 
   private void edit(Edit... edits) {
