@@ -69,10 +69,7 @@ record LateDenials(
     /** An old password is no credential of Latchkey's, so only its retired name keeps it out. */
     static Exact of(Marks marks, long since, Stream<Subject> retired, Estate estate) {
       List<Marks.Lock> locks = Restore.locksAfter(since, marks).toList();
-      return new Exact(
-          locks,
-          estate.upstreams().isEmpty() ? List.of() : retired.toList(),
-          marks.formerNames().under(locks, estate));
+      return new Exact(locks, retired.toList(), marks.formerNames().under(locks, estate));
     }
   }
 

@@ -389,6 +389,17 @@ class LateAdminsTest {
     assertThat(state.mirror().view().marks().newestOnSignIns("first")).isZero();
   }
 
+  @Test
+  void soItDoesIfTheFirstUpstreamComesLater() throws IOException {
+    overrideWith(job("first", 1));
+    Subject user = Subject.principal("first");
+    lost.step(new Delta.Marked(List.of(Mark.revoke(user))));
+
+    handOver(lost.view());
+
+    assertThat(state.mirror().view().retirements().of(user).isOpen()).isTrue();
+  }
+
   private void overrideWithUpstreams() {
     state.apply(new DirectoryCommand.Found(job("first", 1), Level.NEWEST));
     state
