@@ -20,6 +20,10 @@ public record DrainReply(
     return stepsDone == steps && waitingFor.isEmpty();
   }
 
+  public DrainReply inItsLastStep() {
+    return new DrainReply(region, to, lost, steps - 1, steps, version, waitingFor);
+  }
+
   /** In words that follow "west is". */
   public String describe() {
     if (!waitingFor.isEmpty()) {

@@ -310,6 +310,11 @@ public final class Broker {
     return core.loop.call(() -> StrandedRecords.await(core, fromMs, untilMs));
   }
 
+  /** Whether switching the region off would now strand the record of a mint or a login. */
+  public CompletableFuture<Boolean> hasDepositsIn(int region) {
+    return core.loop.call(() -> StrandedRecords.remainIn(core, region));
+  }
+
   public CompletableFuture<Survey> survey() {
     return core.loop.call(() -> Survey.take(core));
   }

@@ -14,6 +14,9 @@ final class StrandedRecords {
   /** Long enough for another server of the region to write what a dead one left. */
   private static final long PATIENCE_MS = 6000;
 
+  /** Long enough for a server that lives to settle its own. */
+  private static final long SETTLING_MS = 1000;
+
   private static final long ASK_GAP_MS = 50;
 
   /** A record's time is its server's, and so differs from when the shard decided. */
@@ -23,15 +26,15 @@ final class StrandedRecords {
   private final long fromMs;
   private final long giveUpAtMs;
 
-  private StrandedRecords(Core core, long fromMs) {
+  private StrandedRecords(Core core, long fromMs, long patienceMs) {
     this.core = core;
     this.fromMs = fromMs;
-    giveUpAtMs = core.loop.monotonicMs() + PATIENCE_MS;
+    giveUpAtMs = core.loop.monotonicMs() + patienceMs;
   }
 
   /** Gives the regions where some still are not, or that cannot say. Call it on the loop. */
   static CompletableFuture<Set<String>> await(Core core, long fromMs, long untilMs) {
-    var stranded = new StrandedRecords(core, fromMs - SLACK_MS);
+    var stranded = new StrandedRecords(core, fromMs - SLACK_MS, PATIENCE_MS);
     long latestMs = Math.max(untilMs, untilMs + SLACK_MS); // the sum may overflow
     var regions = new TreeSet<String>();
     var asked = new ArrayList<CompletableFuture<?>>();
@@ -51,6 +54,18 @@ final class StrandedRecords {
     }
     return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> regions);
+  }
+
+  /**
+   * Whether a shard of the region says that it keeps a record which the log lacks. Call it on the
+   * loop.
+   */
+  static CompletableFuture<Boolean> remainIn(Core core, int region) {
+    var stranded = new StrandedRecords(core, 0, SETTLING_MS);
+    return core.around.layout().shards().stream()
+        .filter(it -> it.region() == region && Feature.DEPOSITS.isOnAt(core.mirror.level()))
+        .map(it -> stranded.remainAt(core.shard(it), Long.MAX_VALUE).exceptionally(_ -> false))
+        .reduce(completedFuture(false), (some, more) -> some.thenCombine(more, Boolean::logicalOr));
   }
 
   /** Deposits that come after the first answer are not waited for. */

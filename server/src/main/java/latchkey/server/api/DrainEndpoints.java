@@ -51,7 +51,7 @@ record DrainEndpoints(Broker broker) {
     return broker
         .bearers()
         .judge(call.bearer())
-        .thenApplyAsync(
+        .thenComposeAsync(
             _ -> {
               List<String> named = call.query().getOrDefault("region", List.of());
               List<String> versions = call.query().getOrDefault("version", List.of("0"));
@@ -78,10 +78,15 @@ record DrainEndpoints(Broker broker) {
         .bearers()
         .judgeAdmin(call.bearer(), "drain", call.source())
         .thenCompose(by -> broker.draining().order(by, region, to, lost, call.source(), arrival))
-        .thenApplyAsync(waitingFor -> reply(region, waitingFor));
+        .thenComposeAsync(waitingFor -> reply(region, waitingFor));
   }
 
-  private Reply reply(int region, List<String> waitingFor) {
-    return Bodies.reply(progress(broker.layout(), region, waitingFor));
+  /** Deposits stay with their shard, so the last step lasts until the audit log has them. */
+  private CompletableFuture<Reply> reply(int region, List<String> waitingFor) {
+    DrainReply now = progress(broker.layout(), region, waitingFor);
+    boolean mayGoOff =
+        now.hasFinished() && !now.lost() && !now.to().equals(now.region()) && now.steps() > 0;
+    return (mayGoOff ? broker.hasDepositsIn(region) : completedFuture(false))
+        .thenApplyAsync(owes -> Bodies.reply(owes ? now.inItsLastStep() : now));
   }
 }
