@@ -1,22 +1,23 @@
 #!/usr/bin/env python3
-"""Runs one of the drills that have failed on good commands or mints: `storm` or `half-failures`.
+"""Runs one of the full-size drills that have failed on good commands or mints.
 
-Each needs 32 CPUs that do nothing else, and the storm about 70 GB. A seed does not fix the timing,
-so a run may pass while the fault is there."""
+Each needs 32 CPUs that do nothing else, and 300 servers need about 70 GB. A seed does not fix the
+timing, so a run may pass while the fault is there."""
 
 import os
 import subprocess
 import sys
 
-
 DRILLS = {
-    "storm": "restart-storm.json --scale 0.1 --servers 300,2,2 --wan-rtt 80ms --seed 196507216",
-    "half-failures": "half-failures.json --wan-rtt 80ms --seed 550054694",
+    "retransmit-storm": "retransmit-storm.json --seed 90911",
+    "restart-storm": "restart-storm.json --seed 90914",
+    "crowd-storm": "crowd-storm.json --servers 300,2,2 --seed 90913",
+    "storm": "restart-storm.json --scale 0.1 --servers 300,2,2 --seed 196507216",
+    "half-failures": "half-failures.json --seed 550054694",
 }
 
-if len(sys.argv) != 3 or sys.argv[1] not in DRILLS or len(os.sched_getaffinity(0)) < 32:
-    print(__doc__, "Give its name, and the folder of the full-size workloads.", sep="\n")
+if len(sys.argv) != 2 or sys.argv[1] not in DRILLS or len(os.sched_getaffinity(0)) < 32:
+    print(__doc__, "Name one of: " + ", ".join(DRILLS), sep="\n")
     sys.exit(2)
-workload, *options = DRILLS[sys.argv[1]].split()
-drill = ["./latchkey", "drill", os.path.join(sys.argv[2], workload), *options]
-sys.exit(min(subprocess.run(drill).returncode, 2))
+drill = f"./latchkey drill bench/{DRILLS[sys.argv[1]]} --wan-rtt 80ms"
+sys.exit(min(subprocess.run(drill.split()).returncode, 2))
