@@ -86,6 +86,14 @@ public final class DirectoryClient {
     return group.ask(member, request, Applied.class, Lane.LIVE, patienceMs + ANSWER_TIMEOUT_MS);
   }
 
+  /** What one member has applied by now. For a witness's round. */
+  public CompletableFuture<Applied> applied(String member, Uptake uptake) {
+    return Feature.NOTICES_EVERYWHERE.isOnAt(level.get())
+        ? group.ask(
+            member, new DirectoryRequest.Round(uptake), Applied.class, Lane.LIVE, ANSWER_TIMEOUT_MS)
+        : applied(member, 0, 0);
+  }
+
   /** What another member has applied, asked through this one. */
   public CompletableFuture<PeerApplied> appliedByAPeerOf(String member) {
     var request = new DirectoryRequest.AskAPeer();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import latchkey.consensus.GroupClient;
 import latchkey.consensus.GroupService;
@@ -57,6 +58,8 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   private final Notices notices = Notices.of(state.mirror());
   private final NamesUpgrade upgrade;
   private final MarkPace markPace;
+  private final MarkWindow markWindow;
+  private final SilentRegions silentRegions;
   private final Gate progress;
   private final AdminRescue rescue;
   private final DirectoryCommand.Found founding;
@@ -76,7 +79,8 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       ReplicatedLog log,
       DirectoryCommand.Found founding,
       BiConsumer<String, List<String>> audit,
-      AdminRescue.KeyDrop drop) {
+      AdminRescue.KeyDrop drop,
+      SilentRegions.Post post) {
     this.audit = audit;
     random = around.random();
     this.loop = around.loop();
@@ -93,6 +97,8 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
     publisher = Publisher.of(state.mirror(), loop);
     upgrade = new NamesUpgrade(replica, state.mirror(), publisher);
     markPace = new MarkPace(loop);
+    markWindow = new MarkWindow(loop);
+    silentRegions = new SilentRegions(around, state.mirror(), publisher, notices, post);
     progress = new Gate(loop);
     rescue = new AdminRescue(around, replica, state.mirror(), drop, audit);
   }
@@ -110,10 +116,11 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       Account firstAdmin,
       int firstLevel,
       BiConsumer<String, List<String>> audit,
-      AdminRescue.KeyDrop drop) {
+      AdminRescue.KeyDrop drop,
+      SilentRegions.Post post) {
     var member =
         new DirectoryMember(
-            around, log, new DirectoryCommand.Found(firstAdmin, firstLevel), audit, drop);
+            around, log, new DirectoryCommand.Found(firstAdmin, firstLevel), audit, drop, post);
     around.loop().execute(() -> member.join(around));
     return member.service;
   }
@@ -154,7 +161,8 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
           caller.kind() == Identity.Kind.STORE;
       case DirectoryRequest.Fetch _, DirectoryRequest.PackNotices _ ->
           caller.kind() != Identity.Kind.DIRECTORY;
-      case DirectoryRequest.FindRestore _, DirectoryRequest.Deny _ -> isWitness(caller);
+      case DirectoryRequest.FindRestore _, DirectoryRequest.Deny _, DirectoryRequest.Round _ ->
+          isWitness(caller);
       case DirectoryRequest.CheckMajority _ ->
           caller.kind() == Identity.Kind.SERVER || isWitness(caller);
       case DirectoryRequest.Advance(Growth growth) ->
@@ -182,8 +190,12 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       case DirectoryRequest.AwaitIndex(long index, long patienceMs) ->
           progress
               .await(() -> markIndex() >= index, Math.min(patienceMs, MAX_PATIENCE_MS))
-              .thenApply(
-                  _ -> new Applied(markIndex(), state.mirror().view().chain(), state.nowMs()));
+              .thenApply(_ -> applied());
+      case DirectoryRequest.Round(Uptake uptake) -> {
+        markWindow.heard(caller.region(), uptake);
+        silentRegions.heard(caller.region(), uptake);
+        yield completedFuture(applied());
+      }
       case DirectoryRequest.Fetch _ when !state.isFounded() || state.needsSalt() ->
           failedFuture(new Refused(Refusal.NO_MAJORITY));
       case DirectoryRequest.Fetch(Want want) -> completedFuture(new Fetched(publisher.page(want)));
@@ -250,7 +262,20 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   }
 
   private CompletableFuture<Decision> submit(DirectoryCommand change) {
-    return markPace.turnOf(change).thenCompose(_ -> upgrade.inTurn(() -> replica.submit(change)));
+    long cameAtMs = loop.monotonicMs();
+    Supplier<CompletableFuture<Decision>> save = () -> upgrade.inTurn(() -> replica.submit(change));
+    return markPace
+        .turnOf(change)
+        .thenCompose(
+            _ ->
+                change instanceof DirectoryCommand.Proposed(Proposal.WriteMarks marks)
+                        && MarkPace.isBulk(marks)
+                    ? markWindow.inTurn(marks, cameAtMs, save)
+                    : save.get());
+  }
+
+  private Applied applied() {
+    return new Applied(markIndex(), state.mirror().view().chain(), state.nowMs());
   }
 
   private boolean isWitness(Identity caller) {

@@ -127,4 +127,8 @@ sealed interface DirectoryRequest {
   /** Gives {@link latchkey.feed.PackedNotices}. */
   @Since(6)
   record PackNotices(LookAhead asked) implements DirectoryRequest {}
+
+  /** From a witness's leader. Gives {@link Applied}, at once. */
+  @Since(6)
+  record Round(Uptake uptake) implements DirectoryRequest {}
 }

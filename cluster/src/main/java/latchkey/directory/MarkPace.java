@@ -21,7 +21,7 @@ final class MarkPace {
   private static final int MARKS_PER_MS = 25;
 
   /** It leaves time for the commit before the server gives up. */
-  private static final long LONGEST_WAIT_MS = 3000;
+  static final long LONGEST_WAIT_MS = 3000;
 
   private final Loop loop;
 
@@ -34,12 +34,17 @@ final class MarkPace {
     this.loop = loop;
   }
 
+  static boolean isBulk(Proposal.WriteMarks request) {
+    return request.marks().size() >= LEAST_BULK;
+  }
+
   /** Fails with {@link Refusal#OVERLOADED} if too many are waiting. */
   CompletableFuture<?> turnOf(DirectoryCommand change) {
-    if (!(change instanceof DirectoryCommand.Proposed(Proposal.WriteMarks(var origin, var marks)))
-        || marks.size() < LEAST_BULK) {
+    if (!(change instanceof DirectoryCommand.Proposed(Proposal.WriteMarks request))
+        || !isBulk(request)) {
       return completedFuture(Done.DONE);
     }
+    Proposal.Origin origin = request.origin();
     long nowMs = loop.monotonicMs();
     turnsAtMs.values().removeIf(atMs -> atMs < nowMs - LONGEST_WAIT_MS);
     long atMs = turnsAtMs.getOrDefault(origin.id(), Math.max(nowMs, freeAtMs));
@@ -47,7 +52,7 @@ final class MarkPace {
       return failedFuture(new Refused(Refusal.OVERLOADED));
     }
     turnsAtMs.put(origin.id(), atMs);
-    freeAtMs = Math.max(freeAtMs, atMs + marks.size() / MARKS_PER_MS);
+    freeAtMs = Math.max(freeAtMs, atMs + request.marks().size() / MARKS_PER_MS);
     return atMs <= nowMs ? completedFuture(Done.DONE) : loop.after(atMs - nowMs);
   }
 }

@@ -45,14 +45,6 @@ final class Lookout {
     }
   }
 
-  static boolean isNewTo(Mirror mirror, Page found) {
-    return switch (found) {
-      case Page.Deltas deltas -> deltas.reach() > mirror.index();
-      case Page.Ahead ahead -> ahead.reach() > mirror.known();
-      case Page.Part _ -> false;
-    };
-  }
-
   /** In the order in which they fit. */
   List<Page> found() {
     return List.copyOf(found);
@@ -60,7 +52,7 @@ final class Lookout {
 
   /** The witness has these. Gives whether that is all. */
   boolean passedOn(List<Page> pages) {
-    found.removeIf(page -> pages.contains(page) || !isNewTo(mirror, page));
+    found.removeIf(page -> pages.contains(page) || !HandedPages.isNewTo(mirror, page));
     if (found.isEmpty()) {
       deltasTo = 0;
       noticesTo = 0;

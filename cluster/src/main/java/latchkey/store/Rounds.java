@@ -12,10 +12,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import latchkey.consensus.Replica;
 import latchkey.consensus.Surroundings;
 import latchkey.directory.Applied;
 import latchkey.directory.DirectoryClient;
+import latchkey.directory.Uptake;
 import latchkey.feed.Download;
 import latchkey.feed.Mirror;
 import latchkey.feed.Page;
@@ -100,6 +102,7 @@ final class Rounds {
   private final Gate agreement;
   private final Runnable onRenewal;
   private final BooleanSupplier nearsCeiling;
+  private final Supplier<Uptake> uptake;
   private final DirectoryClient directory;
   private final String localMember;
   private final StoreClient own;
@@ -154,8 +157,10 @@ final class Rounds {
       Publisher publisher,
       Gate progress,
       BooleanSupplier nearsCeiling,
+      Supplier<Uptake> uptake,
       Runnable onRenewal) {
     this.nearsCeiling = nearsCeiling;
+    this.uptake = uptake;
     this.onRenewal = onRenewal;
     this.loop = around.loop();
     this.replica = replica;
@@ -381,8 +386,9 @@ final class Rounds {
     boolean listened;
 
     void send(boolean toEverySource) {
+      Uptake reached = uptake.get();
       for (String member : directory.members()) {
-        directory.applied(member, 0, 0).thenAccept(applied -> answeredDirectly(member, applied));
+        directory.applied(member, reached).thenAccept(applied -> answeredDirectly(member, applied));
         if (!direct && Feature.ROUNDS_THROUGH_A_MEMBER.isOnAt(mirror.level())) {
           directory
               .appliedByAPeerOf(member)

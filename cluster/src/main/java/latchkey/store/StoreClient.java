@@ -9,6 +9,7 @@ import latchkey.consensus.GroupClient;
 import latchkey.consensus.MemberStatus;
 import latchkey.consensus.PageCalls;
 import latchkey.consensus.Surroundings;
+import latchkey.directory.SilentRegions;
 import latchkey.feed.Knowledge;
 import latchkey.feed.Notice;
 import latchkey.feed.Page;
@@ -46,6 +47,13 @@ public final class StoreClient {
     List<String> members = around.layout().members(shard);
     group = new GroupClient<>(around, members, StoreRequest.CODEC, Refusal.NO_STORE);
     pages = new PageCalls<>(group);
+  }
+
+  /** For a directory member. */
+  public static SilentRegions.Post postOf(Surroundings around) {
+    var any = new StoreClient(around, around.layout().witnessOf(around.self().region()));
+    return (member, pages, timeoutMs) ->
+        any.group.ask(member, new StoreRequest.Hand(pages), Done.class, Lane.NOTICES, timeoutMs);
   }
 
   public List<String> members() {

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import latchkey.consensus.Done;
 import latchkey.consensus.GroupService;
 import latchkey.consensus.NotLeaderException;
 import latchkey.consensus.Replica;
@@ -165,6 +166,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
           server;
       case StoreRequest.ReadLines read -> server || read.lines().isEmpty();
       case StoreRequest.KeepRecord _ -> ownWitness && caller.kind() == Identity.Kind.DIRECTORY;
+      case StoreRequest.Hand _ -> shard.isWitness() && caller.kind() == Identity.Kind.DIRECTORY;
       case StoreRequest.Poll _ -> ownWitness && caller.kind() != Identity.Kind.DIRECTORY;
       case StoreRequest.Fetch _ -> shard.isWitness() && caller.kind() != Identity.Kind.DIRECTORY;
       case StoreRequest.ListLocks _, StoreRequest.ListPollers _, StoreRequest.ReadNotices _ ->
@@ -195,7 +197,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       return completedFuture(witness().report(caller));
     }
     if (!replica.isLeader()
-        && !(request instanceof StoreRequest.Fetch
+        && !(asksOnlyForFacts(request)
             || request instanceof StoreRequest.ReadNotices
             || request instanceof StoreRequest.ListPollers)) {
       return failedFuture(new NotLeaderException());
@@ -234,6 +236,10 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
         yield witness().poll(caller, poll);
       }
       case StoreRequest.Fetch(Want want) -> completedFuture(witness().fetch(want));
+      case StoreRequest.Hand(List<Page> pages) -> {
+        witness().handed.keep(pages);
+        yield completedFuture(Done.DONE);
+      }
       case StoreRequest.Report() -> replica.barrier().thenApply(_ -> witness().report(caller));
       case StoreRequest.ListPollers() -> completedFuture(witness().pollers.known());
       case StoreRequest.LockHere lock -> lockDesk().take(lock);
@@ -272,7 +278,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
 
   @Override
   public boolean asksOnlyForFacts(StoreRequest request) {
-    return request instanceof StoreRequest.Fetch;
+    return request instanceof StoreRequest.Fetch || request instanceof StoreRequest.Hand;
   }
 
   /** A region that has diverged offers its marks to nobody, and has caught up with no sender. */

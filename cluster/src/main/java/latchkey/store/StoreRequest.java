@@ -154,4 +154,8 @@ sealed interface StoreRequest {
   /** Gives {@link Noticed}. Any member of a witness answers. */
   @Since(6)
   record ReadNotices() implements StoreRequest {}
+
+  /** Gives {@link Done}. From a directory member, to any member of a witness. */
+  @Since(6)
+  record Hand(List<Page> pages) implements StoreRequest {}
 }

@@ -3,7 +3,7 @@ package latchkey.store;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
-import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -12,9 +12,10 @@ import java.util.function.LongSupplier;
 import latchkey.consensus.Done;
 import latchkey.consensus.Replica;
 import latchkey.consensus.Surroundings;
+import latchkey.directory.Uptake;
 import latchkey.feed.Fetched;
-import latchkey.feed.Page;
 import latchkey.feed.Publisher;
+import latchkey.feed.View;
 import latchkey.feed.Want;
 import latchkey.link.Identity;
 import latchkey.model.LocalLock;
@@ -40,6 +41,7 @@ final class Witness {
   private final Publisher publisher;
   private final Rounds rounds;
   final Pollers pollers;
+  final HandedPages handed;
   private final Guesses guesses = new Guesses();
   private final RegionStrain strain = new RegionStrain();
   private final LongSupplier ownBacklogMs;
@@ -72,6 +74,7 @@ final class Witness {
     this.state = state;
     publisher = Publisher.of(state.mirror, loop);
     news = new Gate(loop);
+    handed = new HandedPages(replica, state.mirror);
     locksChangedAtMs = loop.monotonicMs();
     rounds =
         new Rounds(
@@ -81,6 +84,7 @@ final class Witness {
             publisher,
             progress,
             () -> confirmationAgeMs() > ceilingMs / 2,
+            this::uptake,
             this::progressed);
     rounds.start();
     new PeersServers(around, this::inherit).start();
@@ -88,6 +92,7 @@ final class Witness {
   }
 
   void progressed() {
+    handed.progressed();
     rounds.progressed();
     if (replica.isLeader() && ledReign != replica.reign()) {
       ledReign = replica.reign();
@@ -125,7 +130,7 @@ final class Witness {
         poll.caughtUp() || poll.standing().serves()
             ? completedFuture(Done.DONE)
             : replica.barrier();
-    CompletableFuture<?> found = commit(poll.found());
+    CompletableFuture<?> found = handed.commit(poll.found());
     return news.await(
             () ->
                 !replica.isLeader()
@@ -167,13 +172,20 @@ final class Witness {
     return quietMs > 2 * LocalLock.LIST_HOLDS_MS && !awaitsItsFollowers();
   }
 
-  /** The mirror takes only what goes on from its own history. */
-  private CompletableFuture<?> commit(List<Page> found) {
-    return CompletableFuture.allOf(
-        found.stream()
-            .filter(page -> Lookout.isNewTo(state.mirror, page))
-            .map(page -> replica.submit(new StoreCommand.Accept(page)))
-            .toArray(CompletableFuture<?>[]::new));
+  /** A server that has no lease holds no writer back. */
+  private Uptake uptake() {
+    long sinceMs = loop.monotonicMs() - Renewal.LEASE_MS;
+    LongSummaryStatistics current =
+        servers.values().stream()
+            .filter(it -> it.standing() == Standing.CURRENT && it.atMs() > sinceMs)
+            .mapToLong(Polled::markIndex)
+            .summaryStatistics();
+    View view = state.mirror.view();
+    return new Uptake(
+        view.index(),
+        view.chain(),
+        Math.min(view.index(), current.getMin()),
+        (int) current.getCount());
   }
 
   /**

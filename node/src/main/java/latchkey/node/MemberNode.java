@@ -26,6 +26,7 @@ import latchkey.model.Account;
 import latchkey.model.JobKey;
 import latchkey.model.Principal;
 import latchkey.store.PromiseInWitness;
+import latchkey.store.StoreClient;
 import latchkey.store.StoreMember;
 import latchkey.wire.Level;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,8 @@ public final class MemberNode {
               (witness, lines) -> recordLate(witness, lines, audit),
               key ->
                   CompletableFuture.supplyAsync(
-                      () -> keepKey(key, config.dataDir()), Thread::startVirtualThread));
+                      () -> keepKey(key, config.dataDir()), Thread::startVirtualThread),
+              StoreClient.postOf(node.around));
         });
   }
 

@@ -14,7 +14,12 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
+import latchkey.model.Mark;
 import latchkey.model.Standing;
+import latchkey.model.Subject;
+import latchkey.model.Target;
+import latchkey.simulation.world.Desk;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Server;
@@ -35,22 +40,11 @@ class LeaseEndsTest {
   void marksThatWereSavedWhileAllMembersStoodStillHoldInTheCutThatFollows(long seed) {
     logIn(seed);
     Shell good = world.region(WEST).logIn(MONITOR, ROUTER);
-    List<Node> members = world.nodes(WEST).stream().filter(Member.class::isInstance).toList();
-    members.forEach(it -> it.process().pause());
-    world.runFor(ofSeconds(6));
-    assertThat(world.region(EAST).revoke(shell)).isEqualTo(SAVED);
-    world.runFor(ofSeconds(2));
+    world.nodes(WEST).stream().filter(Member.class::isInstance).forEach(it -> it.process().pause());
 
-    world.cutOff(WEST);
-    world.directory().get(WEST.number()).kill();
-    members.forEach(it -> it.process().resume());
+    revokeAndCut();
 
-    for (int tries = 0; tries < 60; tries++) {
-      assertThat(shell.run(COMMAND)).isNotEqualTo(PERMITTED);
-      world.runFor(ofMillis(100));
-    }
-    assertThat(shell.run(COMMAND)).isEqualTo(REVOKED);
-    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+    assertOnlyTheGoodShellRuns(good);
   }
 
   @InWorlds
@@ -89,7 +83,7 @@ class LeaseEndsTest {
     logIn(seed);
     world.directory().get(WEST.number()).kill();
     cutOff();
-    assertThat(world.region(EAST).revoke(MONITOR)).isEqualTo(SAVED);
+    revokeSignIns(4000);
     world.witness(WEST).forEach(it -> it.machine().setLosesBulk(_ -> true));
 
     world.heal();
@@ -123,21 +117,72 @@ class LeaseEndsTest {
     assertThat(shell.run(COMMAND)).isEqualTo(PERMITTED);
   }
 
+  @InWorlds
+  void marksHoldTooIfTheServersStoodStillWithTheMembers(long seed) {
+    logIn(seed);
+    Shell good = world.region(WEST).logIn(MONITOR, ROUTER);
+    world.runFor(ofSeconds(3));
+    world.nodes(WEST).forEach(it -> it.process().pause());
+
+    revokeAndCut();
+
+    assertOnlyTheGoodShellRuns(good);
+  }
+
+  @InWorlds
+  void orIfTheServersRestart(long seed) {
+    logIn(seed);
+    Shell good = world.region(WEST).logIn(MONITOR, ROUTER);
+    world.runFor(ofSeconds(3));
+    world.nodes(WEST).stream().filter(Member.class::isInstance).forEach(it -> it.process().pause());
+    List<Node> servers = world.nodes(WEST).stream().filter(Server.class::isInstance).toList();
+    servers.forEach(Node::kill);
+
+    revokeAndCut();
+    servers.forEach(Node::start);
+
+    assertOnlyTheGoodShellRuns(good);
+  }
+
   @KnownIssue
   @Test
-  void marksHoldTooIfTheServersStoodStillWithTheMembers() {
+  void andIfTheMembersWereDownAndTheServersRestart() {
     logIn(1);
-    world.nodes(WEST).forEach(it -> it.process().pause());
-    world.runFor(ofSeconds(6));
-    world.region(EAST).revoke(shell);
-    world.runFor(ofSeconds(2));
+    Shell good = world.region(WEST).logIn(MONITOR, ROUTER);
+    world.nodes(WEST).stream().filter(Member.class::isInstance).forEach(Node::kill);
 
+    revokeAndCut();
+    world.nodes(WEST).stream().filter(Server.class::isInstance).forEach(Node::kill);
+    world.nodes(WEST).forEach(Node::start);
+
+    assertOnlyTheGoodShellRuns(good);
+  }
+
+  /** So many are too large to come unasked. */
+  private void revokeSignIns(int count) {
+    Target[] targets =
+        IntStream.range(0, count)
+            .mapToObj(n -> new Target.One(new Subject(Subject.Kind.SIGN_IN, MONITOR, "", n + 1)))
+            .toArray(Target[]::new);
+    new Desk(world.region(EAST).server()).mark("flood", Mark.Kind.REVOKE, targets).awaitYes();
+  }
+
+  private void revokeAndCut() {
+    world.runFor(ofSeconds(6));
+    assertThat(world.region(EAST).revoke(shell)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
     world.cutOff(WEST);
     world.directory().get(WEST.number()).kill();
     world.nodes(WEST).forEach(it -> it.process().resume());
-    world.runFor(ofSeconds(6));
+  }
 
-    assertThat(shell.run(COMMAND)).isNotEqualTo(PERMITTED);
+  private void assertOnlyTheGoodShellRuns(Shell good) {
+    for (int tries = 0; tries < 60; tries++) {
+      assertThat(shell.run(COMMAND)).isNotEqualTo(PERMITTED);
+      world.runFor(ofMillis(100));
+    }
+    assertThat(shell.run(COMMAND)).isEqualTo(REVOKED);
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
   }
 
   private void logIn(long seed) {

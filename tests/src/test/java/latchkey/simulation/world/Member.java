@@ -32,6 +32,7 @@ import latchkey.simulation.log.MemberDisk;
 import latchkey.simulation.log.RaftModel;
 import latchkey.store.PromiseInWitness;
 import latchkey.store.ServerMemory;
+import latchkey.store.StoreClient;
 import latchkey.store.StoreMember;
 import latchkey.wire.Level;
 
@@ -101,7 +102,8 @@ public final class Member extends Node {
                 key -> {
                   rescueKeys.add(key);
                   return CompletableFuture.completedFuture("its disk");
-                })
+                },
+                StoreClient.postOf(around))
             : StoreMember.start(around, shard, log, heapBytes, servers);
     process().serve(service);
     var asServer = new Identity("probe", Identity.Kind.SERVER, region().label(), Level.NEWEST);

@@ -1,0 +1,117 @@
+package latchkey.directory;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import latchkey.model.Decision;
+import latchkey.model.Digest;
+import latchkey.model.Refusal;
+import latchkey.model.Refused;
+import latchkey.runtime.Gate;
+import latchkey.runtime.Loop;
+
+/**
+ * Holds a large batch of marks back until every connected region's servers have taken the earlier
+ * ones. A lease needs the newest index, so a writer that outran them would stop their commands
+ * (P10). Call it on the loop.
+ */
+final class MarkWindow {
+  /** One server takes so many in a fraction of a lease. */
+  private static final int MOST_MARKS = 15_000;
+
+  /** A region's servers may all share one machine. */
+  private static final int MOST_OF_ALL_SERVERS = 300_000;
+
+  /** A region whose rounds have stopped for so long holds nothing back. */
+  private static final long SILENCE_MS = 1700;
+
+  private record Heard(Uptake uptake, long atMs) {}
+
+  private static final class Batch {
+    final int marks;
+    long index = Long.MAX_VALUE;
+
+    Batch(int marks) {
+      this.marks = marks;
+    }
+  }
+
+  private final Loop loop;
+  private final Gate room;
+  private final Map<String, Heard> regions = new HashMap<>();
+  private final List<Batch> sent = new ArrayList<>();
+
+  /** By request. A server sends one again if it has waited for long. */
+  private final Map<Digest, CompletableFuture<Decision>> open = new HashMap<>();
+
+  private long sentAtMs = Long.MIN_VALUE / 2;
+
+  MarkWindow(Loop loop) {
+    this.loop = loop;
+    room = new Gate(loop);
+  }
+
+  void heard(String region, Uptake uptake) {
+    regions.put(region, new Heard(uptake, loop.monotonicMs()));
+    sent.removeIf(batch -> connected().stream().allMatch(it -> it.served() >= batch.index));
+    room.recheck();
+  }
+
+  /**
+   * Fails with {@link Refusal#OVERLOADED} if others have had all the room since the request came.
+   * So a region that takes nothing slows the writers, but never stops them.
+   */
+  CompletableFuture<Decision> inTurn(
+      Proposal.WriteMarks request, long cameAtMs, Supplier<CompletableFuture<Decision>> save) {
+    Digest id = request.origin().id();
+    CompletableFuture<Decision> earlier = open.get(id);
+    if (earlier != null) {
+      // The directory answers a copy from its record of the first.
+      return earlier.thenCompose(_ -> save.get());
+    }
+    int marks = request.marks().size();
+    CompletableFuture<Decision> result =
+        room.await(() -> fits(marks), cameAtMs + MarkPace.LONGEST_WAIT_MS - loop.monotonicMs())
+            .thenCompose(
+                fits -> {
+                  if (!fits && sentAtMs > cameAtMs) {
+                    throw new Refused(Refusal.OVERLOADED);
+                  }
+                  return send(marks, save);
+                });
+    open.put(id, result);
+    return result.whenComplete((_, _) -> open.remove(id));
+  }
+
+  private CompletableFuture<Decision> send(int marks, Supplier<CompletableFuture<Decision>> save) {
+    var batch = new Batch(marks);
+    sent.add(batch);
+    sentAtMs = loop.monotonicMs();
+    return save.get()
+        .whenComplete((result, _) -> batch.index = result instanceof Saved it ? it.index() : 0);
+  }
+
+  private boolean fits(int marks) {
+    return connected().stream()
+        .allMatch(
+            region -> {
+              int lacking =
+                  sent.stream()
+                      .filter(it -> it.index > region.served())
+                      .mapToInt(it -> it.marks)
+                      .sum();
+              int most = Math.min(MOST_MARKS, MOST_OF_ALL_SERVERS / Math.max(1, region.servers()));
+              return lacking == 0 || lacking + marks <= most;
+            });
+  }
+
+  private List<Uptake> connected() {
+    return regions.values().stream()
+        .filter(it -> loop.monotonicMs() - it.atMs() < SILENCE_MS)
+        .map(Heard::uptake)
+        .toList();
+  }
+}

@@ -1,0 +1,79 @@
+package latchkey.directory;
+
+import static java.util.Collections.nCopies;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import latchkey.model.Decision;
+import latchkey.model.Digest;
+import latchkey.model.Mark;
+import latchkey.model.SignIn;
+import latchkey.model.Subject;
+import latchkey.runtime.StillLoop;
+import org.junit.jupiter.api.Test;
+
+class MarkWindowTest {
+  private final StillLoop loop = new StillLoop(0);
+  private final MarkWindow window = new MarkWindow(loop);
+  private long index;
+
+  @Test
+  void aBatchWaitsUntilACrowdHasTheLast() {
+    hear("west", 0, 300);
+    hear("east", 0, 2);
+    assertThat(save(1)).isCompleted();
+    var second = save(2);
+
+    hear("east", 1, 2);
+    assertThat(second).isNotDone();
+    hear("west", 1, 300);
+    assertThat(second).isCompletedWithValue(new Saved(2));
+  }
+
+  @Test
+  void aFewServersMayLackThreeBatches() {
+    hear("west", 0, 2);
+
+    assertThat(save(1)).isCompleted();
+    assertThat(save(2)).isCompleted();
+    assertThat(save(3)).isCompleted();
+    assertThat(save(4)).isNotDone();
+  }
+
+  @Test
+  void aRegionThatIsCutOffHoldsNothingBack() {
+    hear("west", 0, 300);
+    save(1);
+    loop.skip(2000);
+
+    assertThat(save(2)).isCompleted();
+  }
+
+  @Test
+  void oneThatTakesNothingLetsOneWaitingBatchPass() {
+    hear("west", 0, 300);
+    save(1);
+    var second = save(2);
+    loop.skip(3000);
+    hear("west", 0, 300);
+
+    loop.runNewestTimer();
+
+    assertThat(second).isCompleted();
+  }
+
+  private void hear(String region, long served, int servers) {
+    window.heard(region, new Uptake(index, 0, served, servers));
+  }
+
+  private CompletableFuture<Decision> save(int request) {
+    Digest id = Digest.of("request " + request);
+    var origin = new Proposal.Origin(new SignIn("admin", 1, 1, 1, Long.MAX_VALUE), id, id);
+    var marks = nCopies(5000, Mark.revoke(Subject.principal("alice")));
+    return window.inTurn(
+        new Proposal.WriteMarks(origin, marks),
+        loop.monotonicMs(),
+        () -> completedFuture(new Saved(++index)));
+  }
+}
