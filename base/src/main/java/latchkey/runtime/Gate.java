@@ -46,6 +46,10 @@ public final class Gate {
     return loop.call(() -> await(condition, deadlineMs - loop.monotonicMs()));
   }
 
+  public boolean isAwaited() {
+    return !waiting.isEmpty();
+  }
+
   /** Call it whenever a condition may have come true. */
   public void recheck() {
     if (waiting.isEmpty()) {

@@ -2,6 +2,7 @@ package latchkey.consensus;
 
 import static java.util.function.Predicate.not;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -177,7 +178,7 @@ public final class Detours implements Link {
                     lastTookMs = tookMs;
                   }
                   heard();
-                  keepABypassReady();
+                  keepABypassReady(request);
                   result.complete(reply);
                 } else {
                   if (peer != null && peer.equals(through) && loop.monotonicMs() < endMs) {
@@ -226,7 +227,10 @@ public final class Detours implements Link {
     }
 
     /** The requests that are out when a link or a carrier fails have no time for two handshakes. */
-    void keepABypassReady() {
+    void keepABypassReady(byte[] answered) {
+      if (!bypass.isWorthKeepingIdle() && Arrays.equals(answered, description())) {
+        return; // A search for the leader makes no way busy.
+      }
       if (loop.monotonicMs() - countedSinceMs >= READY_PERIOD_MS) {
         countedSinceMs = loop.monotonicMs();
         answers = 0;
@@ -279,7 +283,8 @@ public final class Detours implements Link {
                   take(null);
                 }
               });
-      if (isSilent()) {
+      // A crowd that is short of CPU would meet each slow handshake with a dozen more.
+      if (isSilent() && (bypass.isWorthKeepingIdle() || !link.isReaching(target))) {
         bypass
             .toTry(target, looks++)
             .forEach(peer -> describe(peer).thenRun(() -> answeredThrough(peer, askedAtMs)));

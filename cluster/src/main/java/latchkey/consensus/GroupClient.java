@@ -392,7 +392,8 @@ public final class GroupClient<Q> {
 
     void giveUp() {
       pending.remove(this);
-      result.completeExceptionally(new Refused(noAnswer));
+      result.completeExceptionally(
+          attempts == 0 ? Refused.unsent(noAnswer) : new Refused(noAnswer));
     }
   }
 }

@@ -29,16 +29,25 @@ import java.util.function.Supplier;
  * makes more attempts between those while none has connected, which costs the peer nothing.
  *
  * <p>Servers are many, so each makes fresh attempts only while a call waits, and ever more seldom
- * while they connect and get no answer. Each of those costs a slow peer another handshake.
+ * while they connect and get no answer. Each of those costs a slow peer another handshake. One of a
+ * crowd gives up once no call waits, or the end of a cut would complete thousands at once.
  */
 final class Dial {
   private static final long RETRY_MS = 1000;
   private static final long KNOCK_MS = 250;
   private static final long LONGEST_GAP_MS = 8000;
+  private static final long UNWANTED_MS = 2000;
+
+  /** A peer that can be reached answers the first bytes within this time. */
+  private static final long FIRST_ANSWER_MS = 300;
+
+  /** A process that is short of CPU takes this long over its own part of a handshake. */
+  private static final long OWN_PART_MS = 3000;
 
   private final Credentials credentials;
   private final AddressBook book;
   private final Destination to;
+  private final boolean sparing;
   private final Supplier<InetSocketAddress> address;
   private final Consumer<Identity> onReached;
   private final CompletableFuture<Channel> result = new CompletableFuture<>();
@@ -52,16 +61,21 @@ final class Dial {
   private long gapMs = RETRY_MS;
   private long dueAtMs;
   private volatile boolean awaited = true;
+  private long wantedAtMs;
+  private boolean hasSent;
+  private volatile long underWayUntilNs = inMs(FIRST_ANSWER_MS);
 
   private Dial(
       Credentials credentials,
       AddressBook book,
       Destination to,
+      boolean sparing,
       Supplier<InetSocketAddress> address,
       Consumer<Identity> onReached) {
     this.credentials = credentials;
     this.book = book;
     this.to = to;
+    this.sparing = sparing;
     this.address = address;
     this.onReached = onReached;
   }
@@ -71,9 +85,10 @@ final class Dial {
       Credentials credentials,
       AddressBook book,
       Destination to,
+      boolean sparing,
       Supplier<InetSocketAddress> address,
       Consumer<Identity> onReached) {
-    var dial = new Dial(credentials, book, to, address, onReached);
+    var dial = new Dial(credentials, book, to, sparing, address, onReached);
     dial.result.whenCompleteAsync((_, _) -> dial.keepOnly(0), Transport.BACKGROUND);
     Transport.BACKGROUND.execute(dial::tick);
     return dial;
@@ -90,6 +105,15 @@ final class Dial {
       awaited = now;
       Transport.BACKGROUND.execute(this::renewIfDue);
     }
+  }
+
+  /** For any thread. */
+  boolean isUnderWay() {
+    return System.nanoTime() - underWayUntilNs < 0;
+  }
+
+  private static long inMs(long delayMs) {
+    return System.nanoTime() + MILLISECONDS.toNanos(delayMs);
   }
 
   private boolean isAServers() {
@@ -110,7 +134,9 @@ final class Dial {
   }
 
   private void tick() {
-    if (elapsedMs >= Credentials.HANDSHAKE_MS) {
+    wantedAtMs = awaited || isUnderWay() ? elapsedMs : wantedAtMs;
+    if (elapsedMs >= Credentials.HANDSHAKE_MS
+        || (sparing && elapsedMs - wantedAtMs >= UNWANTED_MS)) {
       result.completeExceptionally(new IOException("no answer"));
     }
     if (result.isDone()) {
@@ -169,6 +195,8 @@ final class Dial {
             }
             var tls = credentials.dialling(channel, to.lane());
             channel.pipeline().addLast(tls, new Frame.Decoder(), new Welcome(tls));
+            underWayUntilNs = hasSent ? underWayUntilNs : inMs(FIRST_ANSWER_MS);
+            hasSent = true;
           } else {
             fail(channel, connected.cause());
           }
@@ -196,6 +224,10 @@ final class Dial {
       if (attempts.remove(context.channel())) {
         attempts.addFirst(context.channel());
         heardLately = true;
+        underWayUntilNs = inMs(OWN_PART_MS);
+        if (sparing) {
+          keepOnly(1);
+        }
       }
       context.fireChannelRead(bytes);
     }

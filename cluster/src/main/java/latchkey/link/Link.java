@@ -31,6 +31,14 @@ public interface Link {
     return Level.NEWEST;
   }
 
+  /**
+   * Whether a first connection to the process is being made, and is only slow: its handshake is
+   * being answered, or has only just been sent. Call it on the loop.
+   */
+  default boolean isReaching(String processId) {
+    return false;
+  }
+
   /** Empty for a link that needs no names or certificates. */
   default Optional<Upkeep> upkeep() {
     return Optional.empty();

@@ -78,6 +78,11 @@ final class Peer {
     return reply;
   }
 
+  /** See {@link Link#isReaching}. Call it on the carrier. */
+  boolean isReaching() {
+    return connection == null && dial != null && dial.isUnderWay();
+  }
+
   void close() {
     onCarrier(
         () -> {

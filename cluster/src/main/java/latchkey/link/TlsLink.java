@@ -19,6 +19,7 @@ public final class TlsLink implements Link, AutoCloseable {
   private final Function<String, @Nullable InetSocketAddress> addresses;
   private final Map<Destination, Peer> peers = new ConcurrentHashMap<>();
   private final Map<String, Integer> levels = new ConcurrentHashMap<>();
+  private volatile boolean sparing;
 
   /** For addresses that never change. */
   public TlsLink(
@@ -67,8 +68,20 @@ public final class TlsLink implements Link, AutoCloseable {
         credentials,
         book,
         to,
+        sparing,
         () -> requireNonNull(addresses.apply(to.firstHop())),
         peer -> levels.put(to.processId(), peer.level()));
+  }
+
+  /** For one of hundreds of servers. It then gives up a silent dial that no call waits for. */
+  public void dialSparingly() {
+    sparing = true;
+  }
+
+  @Override
+  public boolean isReaching(String processId) {
+    Peer peer = peers.get(new Destination(processId, Lane.LIVE, null));
+    return peer != null && peer.isReaching();
   }
 
   @Override

@@ -36,6 +36,11 @@ public final class Follower {
      */
     default void inTouch(long sentAtMs, boolean catchingUp) {}
 
+    /** For how long it may put off the deltas of a cut, after this reply. See {@link Arrears}. */
+    default long spareMs(Renewal renewal) {
+      return 0;
+    }
+
     /** Whether that is worth asking the members for, while no poll is answered. */
     default boolean wantsToStayInTouch() {
       return false;
@@ -85,6 +90,7 @@ public final class Follower {
   private final Download download;
   private final ImageSource images;
   private final Lookout lookout;
+  private final Arrears arrears;
 
   /** Replies that name more than the mirror has. Under a stream of changes, every reply may. */
   private final Deque<Answered> unmet = new ArrayDeque<>();
@@ -105,6 +111,7 @@ public final class Follower {
     download = new Download(mirror, witness::fetch, this::accept, null);
     images = new ImageSource(around, witness, mirror, download);
     lookout = new Lookout(around, mirror);
+    arrears = new Arrears(around.loop(), around.random(), mirror, this::accept);
   }
 
   /** Call it once, on the loop. */
@@ -143,7 +150,7 @@ public final class Follower {
               renewAsFarAsMet();
               owner.inTouch(sentAtMs, renewal.mayCatchUp());
               awaitAReply(SILENCE_MS);
-              if (mirror.index() < renewal.markIndex() && renewal.news().deltas().isEmpty()) {
+              if (arrears.reach() < renewal.markIndex() && renewal.news().deltas().isEmpty()) {
                 images.fetchUpTo(renewal.markIndex()).thenRun(this::poll);
               } else {
                 poll();
@@ -166,7 +173,8 @@ public final class Follower {
         locksHeard,
         entryMs,
         mirror.known(),
-        sentPages);
+        sentPages,
+        arrears.reach());
   }
 
   private void awaitAReply(long patienceMs) {
@@ -242,12 +250,15 @@ public final class Follower {
               owner.heardOf(locks);
               locksHeard = LocalLocks.fingerprintOf(list.locks());
             });
+    long spareMs = Feature.NOTICES_EVERYWHERE.isOnAt(mirror.level()) ? owner.spareMs(renewal) : 0;
     CompletableFuture<?> taken =
-        renewal.news().deltas().isEmpty()
+        arrears.keep(renewal, spareMs) || renewal.news().deltas().isEmpty()
             ? completedFuture(Done.DONE)
             : owner.accept(renewal.news());
     return renewal.ahead().isEmpty()
         ? taken
-        : taken.thenCompose(_ -> owner.accept(renewal.ahead().get()));
+        : taken
+            .thenCompose(_ -> arrears.hurry())
+            .thenCompose(_ -> owner.accept(renewal.ahead().get()));
   }
 }

@@ -36,6 +36,7 @@ sealed interface StoreRequest {
    *     index
    * @param known the follower's {@link latchkey.feed.Mirror#known}
    * @param found what a server has fetched while the witness was silent. See {@link Lookout}
+   * @param held the follower needs no delta up to this index sent again. See {@link Arrears}
    */
   record Poll(
       long markIndex,
@@ -46,7 +47,8 @@ sealed interface StoreRequest {
       @Since(3) long locksHeard,
       @Since(5) long entryMs,
       @Since(5) long known,
-      @Since(6) List<Page> found)
+      @Since(6) List<Page> found,
+      @Since(6) long held)
       implements StoreRequest {}
 
   /** Gives {@link Fetched}. Any member answers: what it has applied is committed. */

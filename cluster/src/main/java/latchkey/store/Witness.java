@@ -122,7 +122,8 @@ final class Witness {
       pollers.heard(caller.id(), state.mirror.view());
     }
     strain.heard(caller, poll.strain(), poll.standing().serves(), arrivedAtMs);
-    boolean behind = poll.markIndex() < state.mirror.index() || lacksNotices(caller, poll);
+    long held = Math.max(poll.markIndex(), poll.held());
+    boolean behind = held < state.mirror.index() || lacksNotices(caller, poll);
     boolean eager =
         !poll.patient() && rounds.leaseEndMs() - arrivedAtMs > Follower.COMFORTABLE_LEASE_MS;
     long seen = newsCount();
@@ -146,7 +147,7 @@ final class Witness {
             _ ->
                 new Renewal(
                     state.mirror.index(),
-                    publisher.deltas(poll.markIndex(), Publisher.PAGE_BYTES),
+                    publisher.deltas(held, Publisher.PAGE_BYTES),
                     leaseEndMs(caller, poll) - arrivedAtMs,
                     confirmationAgeMs() - (loop.monotonicMs() - arrivedAtMs),
                     rounds.isCut(confirmationAgeMs()),

@@ -7,6 +7,7 @@ import java.util.List;
 import latchkey.model.LocalLocks;
 import latchkey.model.Mark;
 import latchkey.model.Refused;
+import latchkey.model.Subject;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
@@ -138,6 +139,27 @@ public final class Mirror {
         }
       }
     }
+  }
+
+  /**
+   * Touches each line that these deltas, beyond this index, will hit. Its shard is then asked, and
+   * has them already. False if one of them does more than mark.
+   */
+  public boolean touchAhead(Page.Deltas deltas, long after) {
+    for (long index = Math.max(after, deltas.after()) + 1; index <= deltas.reach(); index++) {
+      byte[] delta = deltas.deltas().get((int) (index - deltas.after() - 1));
+      if (!(Delta.CODEC.decode(delta) instanceof Delta.Marked(List<Mark> marks))) {
+        return false;
+      }
+      for (Mark mark : marks) {
+        if (mark.subject().kind() == Subject.Kind.DEVICE) {
+          touches.touchEverything(index); // It may reach the heirs of its boxes.
+        } else {
+          touches.touch(mark.subject().owner(), index);
+        }
+      }
+    }
+    return true;
   }
 
   /**

@@ -48,7 +48,8 @@ public final class Touches {
   }
 
   void touch(Subject subject, long index) {
-    slots.set(slot(subject.principal().hashCode(), subject.device().hashCode()), index);
+    int slot = slot(subject.principal().hashCode(), subject.device().hashCode());
+    slots.set(slot, Math.max(slots.get(slot), index));
   }
 
   /** Touches each line whose fate may differ between these two. */
@@ -74,7 +75,7 @@ public final class Touches {
   }
 
   void touchEverything(long index) {
-    everything = index;
+    everything = Math.max(everything, index);
   }
 
   private static int standingSlot(int principal) {

@@ -12,14 +12,30 @@ public final class Refused extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final Refusal refusal;
+  private final boolean unsent;
 
   public Refused(Refusal refusal) {
     this(refusal, refusal.message());
   }
 
   public Refused(Refusal refusal, String message) {
+    this(refusal, message, false);
+  }
+
+  private Refused(Refusal refusal, String message, boolean unsent) {
     super(message, null, false, false);
     this.refusal = refusal;
+    this.unsent = unsent;
+  }
+
+  /** For a request that has never left this process. */
+  public static Refused unsent(Refusal refusal) {
+    return new Refused(refusal, refusal.message(), true);
+  }
+
+  public static boolean isUnsent(@Nullable Throwable failure) {
+    Refused refused = failure == null ? null : in(failure);
+    return refused != null && refused.unsent;
   }
 
   public static Refused invalid(String message) {

@@ -49,6 +49,7 @@ final class Node {
   final AddressBook book;
   final FileWatch files;
   final NettyLoop loop;
+  final TlsLink link;
   private final CurrentLayout layouts;
   final Surroundings around;
 
@@ -66,7 +67,7 @@ final class Node {
     files = new FileWatch(id());
     loop = own(new NettyLoop("loop"));
     layouts = new CurrentLayout(config.layout());
-    TlsLink link = own(new TlsLink(loop, credentials, book, this::addressOf));
+    link = own(new TlsLink(loop, credentials, book, this::addressOf));
     around =
         new Surroundings(
             config.identity(),

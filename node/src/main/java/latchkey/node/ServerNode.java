@@ -131,6 +131,7 @@ public final class ServerNode {
         Broker.start(node.around, keyring, audit, restoreMirror(), hashing(), () -> portsOpen);
     if (CROWDED) {
       broker.joinACrowd();
+      node.link.dialSparingly();
     }
     log.start(broker::view, broker::timeMs, () -> broker.status().standing().serves());
     var apiTls = new ServerTls(node.config.keys().api());

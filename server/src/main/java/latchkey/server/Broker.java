@@ -392,6 +392,18 @@ public final class Broker {
     }
 
     @Override
+    public long spareMs(Renewal renewal) {
+      long spareMs =
+          core.oneOfACrowd && !core.progress.isAwaited()
+              ? core.lease.spareMs(renewal.mayCatchUp())
+              : 0;
+      if (spareMs > 0) {
+        core.foresight.mayPutOff(renewal.markIndex());
+      }
+      return spareMs;
+    }
+
+    @Override
     public boolean looksOut() {
       return !core.oneOfACrowd || core.around.self().id().hashCode() % LOOKOUTS_ONE_IN == 0;
     }

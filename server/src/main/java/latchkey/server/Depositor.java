@@ -43,6 +43,10 @@ final class Depositor {
   private static final long FIRST_FROM_AFAR_MS = 250;
 
   private static final long CROWDS_SPREAD_MS = 600_000;
+  private static final long CROWDS_REST_MS = 60_000;
+
+  /** By then the deposits that they are about are overdue. */
+  private static final int SILENCES_BEFORE_A_REST = 4;
 
   private static final long STUCK_MS = 1000;
   private static final long WARY_MS = 5000;
@@ -67,6 +71,8 @@ final class Depositor {
   private Loop.Timer ask = () -> {};
   private boolean isDue;
   private boolean hasWaited;
+  private int silences;
+  private Loop.Timer rest = () -> {};
 
   // These are guarded by this object's lock.
   private LongStream.Builder kept = LongStream.builder();
@@ -146,8 +152,16 @@ final class Depositor {
     settle();
   }
 
-  private void goOnIfOwing() {
-    if (isDue || hasKept() || !failures.untold().isEmpty()) {
+  /** A crowd that kept asking across a cut would have thousands of handshakes at its end. */
+  private void goOnIfOwing(boolean wasAnswered) {
+    silences = wasAnswered ? 0 : silences + 1;
+    if (!isDue && !hasKept() && failures.untold().isEmpty()) {
+      return;
+    }
+    if (core.oneOfACrowd && !near && silences > SILENCES_BEFORE_A_REST) {
+      rest.cancel();
+      rest = core.loop.schedule(core.around.random().nextLong(CROWDS_REST_MS), this::takeATurnSoon);
+    } else {
       takeATurnSoon();
     }
   }
@@ -259,7 +273,7 @@ final class Depositor {
               (_, failure) -> {
                 correcting = false;
                 failures.markTold(failure == null ? untold.size() : 0);
-                goOnIfOwing();
+                goOnIfOwing(failure == null);
               });
     }
   }
@@ -282,7 +296,7 @@ final class Depositor {
               } else {
                 putBack(ids);
               }
-              goOnIfOwing();
+              goOnIfOwing(failure == null);
             });
   }
 

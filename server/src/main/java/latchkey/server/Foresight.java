@@ -40,6 +40,7 @@ final class Foresight {
   private volatile long healedAt = Long.MAX_VALUE;
 
   private volatile long wholeAtMs;
+  private volatile long putOffUpTo;
 
   Foresight(Loop loop, Supplier<Knowledge> knowledge, Lease lease) {
     this.lease = lease;
@@ -71,6 +72,16 @@ final class Foresight {
    */
   long wholeAtMs() {
     return wholeAtMs;
+  }
+
+  /** This server may put off the deltas up to this index. Call it on the loop. */
+  void mayPutOff(long index) {
+    putOffUpTo = index;
+  }
+
+  /** Whether its region's shards may have retired names that this server takes for current. */
+  boolean isInArrears() {
+    return knowledge.get().view().index() < putOffUpTo;
   }
 
   /** The estate that gives rights. */

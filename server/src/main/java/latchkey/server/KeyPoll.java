@@ -21,6 +21,7 @@ final class KeyPoll {
   private final KeyFit fit;
   private long askedAtMs = Long.MIN_VALUE / 2;
   private long dueAtMs;
+  private boolean hasAsked;
 
   KeyPoll(Core core, KeyFit fit) {
     this.core = core;
@@ -34,19 +35,21 @@ final class KeyPoll {
     if (Feature.COMPARED_KEYS.isOnAt(core.mirror.level())
         && nowMs - askedAtMs >= MS_PER_SERVER
         && (fit.hasMetAForeignSecret() || nowMs >= dueAtMs)) {
+      // A crowd's first questions come together, and its own region has votes enough.
+      boolean isFirst = core.oneOfACrowd && !hasAsked && !fit.hasMetAForeignSecret();
+      hasAsked = true;
       askedAtMs = nowMs;
-      ask();
+      ask(isFirst || core.lease.standing() == Standing.CUT);
     }
   }
 
   /** In a cut, each question to another region would only cost a series of dials. */
-  private void ask() {
+  private void ask(boolean onlyHere) {
     Layout layout = core.around.layout();
-    boolean isCut = core.lease.standing() == Standing.CUT;
     var keyrings = new ArrayList<long[]>();
     CompletableFuture.allOf(
             layout.regions().stream()
-                .filter(region -> !isCut || region.name().equals(core.around.self().region()))
+                .filter(region -> !onlyHere || region.name().equals(core.around.self().region()))
                 .map(region -> core.shard(layout.witnessOf(region.name())).report())
                 .map(report -> report.thenAccept(it -> keyrings.addAll(othersIn(it))))
                 .toArray(CompletableFuture<?>[]::new))

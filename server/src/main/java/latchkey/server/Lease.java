@@ -29,6 +29,9 @@ final class Lease {
   /** With the reserve, this leaves 2 s of P6's 10 for a witness to notice the heal. */
   private static final long CATCH_UP_MS = 2000;
 
+  /** To take a cut's deltas, while enough of the lease is left for patient polls. */
+  private static final long LAST_TURN_MS = 2500;
+
   private static final long ASK_AGAIN_MS = 200;
 
   private final Loop loop;
@@ -86,13 +89,23 @@ final class Lease {
    */
   void inTouch(long sentAtMs, boolean catchingUp) {
     Terms held = terms;
-    long endMs =
-        Math.min(sentAtMs + Renewal.LEASE_MS, reserveEndMs + (catchingUp ? CATCH_UP_MS : 0));
+    long endMs = Math.min(sentAtMs + Renewal.LEASE_MS, reserveEndMs(catchingUp));
     if (held != null && endMs > held.endMs()) {
       terms =
           new Terms(held.sentAtMs(), endMs, held.confirmedAtMs(), held.cut(), held.timeOffsetMs());
       renewals.recheck();
     }
+  }
+
+  /** For how long a catch-up may wait, and still end within the reserve. Call it on the loop. */
+  long spareMs(boolean catchingUp) {
+    return hasAReserve() && standing().serves()
+        ? reserveEndMs(catchingUp) - LAST_TURN_MS - loop.monotonicMs()
+        : 0;
+  }
+
+  private long reserveEndMs(boolean catchingUp) {
+    return reserveEndMs + (catchingUp ? CATCH_UP_MS : 0);
   }
 
   /** A slow poll makes the same confirmation seem older, by up to as long as the poll took. */

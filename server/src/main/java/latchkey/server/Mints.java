@@ -129,6 +129,7 @@ public final class Mints {
     Optional<StandIn> standIn = Optional.empty();
     long latestMs;
     @Nullable Token token;
+    volatile boolean wasSent;
 
     /** The record that its attempts carried, if any did. */
     Bytes deposit = Deposit.NO_RECORD;
@@ -208,6 +209,7 @@ public final class Mints {
                   deadlineMs);
       return core.turns
           .call(Turns.Rank.MINT, decision)
+          .whenComplete((_, failure) -> wasSent |= !Refused.isUnsent(failure))
           .thenApplyAsync(
               issued -> {
                 var name = new LoginName(signIn.principal(), issued.number());
@@ -219,7 +221,8 @@ public final class Mints {
                 boolean hasNoOther =
                     standIn.isPresent()
                         || (name.isOfASignIn()
-                            && core.foresight.retiresTheStandingName(name, device));
+                            && (core.foresight.isInArrears()
+                                || core.foresight.retiresTheStandingName(name, device)));
                 CompletableFuture<?> kept =
                     Stake.GRANT.record(core, issued.deposited(), "mint", record);
                 return new Issue(
@@ -242,7 +245,11 @@ public final class Mints {
       String[] all = fields;
       if (token != null && why.undecided() && why != Refusal.OVERLOADED) {
         standIns.suspect(token.shard());
-        core.depositors.of(token.shard()).failed(StoreCommand.Mint.depositId(serial), deposit, why);
+        if (wasSent) {
+          core.depositors
+              .of(token.shard())
+              .failed(StoreCommand.Mint.depositId(serial), deposit, why);
+        }
         all = Stream.concat(Stream.of(fields), Stream.of("token", id())).toArray(String[]::new);
       }
       core.auditRefusal(Optional.of(signIn), why, "mint", all);

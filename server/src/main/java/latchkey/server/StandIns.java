@@ -35,6 +35,9 @@ final class StandIns {
 
   private static final long FORGET_AFTER_MS = 300_000;
 
+  /** Hundreds of servers would keep dialling through a cut, and all get through at its end. */
+  private static final long FORGET_IN_A_CROWD_MS = 1000;
+
   /** A shard that is asked again and again, until it answers. */
   private static final class Watch {
     final CompletableFuture<Boolean> answersAtFirst = new CompletableFuture<>();
@@ -182,7 +185,8 @@ final class StandIns {
         .whenComplete(
             (_, failure) -> {
               long nowMs = core.loop.monotonicMs();
-              if (failure == null || nowMs - watch.wantedAtMs > FORGET_AFTER_MS) {
+              long keptMs = core.oneOfACrowd ? FORGET_IN_A_CROWD_MS : FORGET_AFTER_MS;
+              if (failure == null || nowMs - watch.wantedAtMs > keptMs) {
                 watches.remove(home);
               } else {
                 watch.surelySilent = nowMs - watch.beganAtMs >= SURELY_SILENT_MS;

@@ -945,6 +945,7 @@ class LostDirectoryTest {
   private static void rebuildBesideACut(World world, Region lost, Region cut) {
     world.nodes(lost).forEach(Node::kill);
     world.servers(lost).forEach(server -> server.snapshots().files.clear());
+    world.network().loseWhatWaits();
     world.heal();
     world.cutOff(cut);
     for (List<Member> shard : shards(world)) {

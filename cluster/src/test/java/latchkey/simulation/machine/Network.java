@@ -1,5 +1,6 @@
 package latchkey.simulation.machine;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -91,6 +92,11 @@ public final class Network {
       path.buffered.clear();
     }
     changed();
+  }
+
+  /** What waits at a cut is lost, as it is with its sender's machine. */
+  public void loseWhatWaits() {
+    Arrays.stream(paths).flatMap(Arrays::stream).forEach(path -> path.buffered.clear());
   }
 
   public void setExtraDelay(int from, int to, long extraMs) {
