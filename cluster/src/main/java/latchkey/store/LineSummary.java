@@ -1,5 +1,6 @@
 package latchkey.store;
 
+import java.util.List;
 import java.util.Optional;
 import latchkey.model.Decision;
 import latchkey.model.Minted;
@@ -15,6 +16,8 @@ import latchkey.wire.Since;
  * @param offered it has no login, but a stand-in has lately offered its name
  * @param known the marks up to this index were too, by their notices; or 0
  * @param login the token of a live login, whose revocation would end the line
+ * @param counted the serial of its newest token, if the shard must hear of each exec; or 0
+ * @param from where its live logins came from, if its shells may name any address
  */
 public record LineSummary(
     Optional<Refusal> refusal,
@@ -22,13 +25,15 @@ public record LineSummary(
     long liveForMs,
     @Since(5) boolean offered,
     @Since(6) long known,
-    @Since(6) Optional<Minted> login)
+    @Since(6) Optional<Minted> login,
+    @Since(6) long counted,
+    @Since(6) List<String> from)
     implements Decision {
   public LineSummary(Optional<Refusal> refusal, long markIndex, long liveForMs) {
-    this(refusal, markIndex, liveForMs, false, 0, Optional.empty());
+    this(refusal, markIndex, liveForMs, false, 0, Optional.empty(), 0, List.of());
   }
 
   LineSummary knowing(long index) {
-    return new LineSummary(refusal, markIndex, liveForMs, offered, index, login);
+    return new LineSummary(refusal, markIndex, liveForMs, offered, index, login, counted, from);
   }
 }

@@ -90,7 +90,9 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
             && line.standIn() >= 0
             && new StandInOffers(book, nowMs).has(line),
         0,
-        verdict.login());
+        verdict.login(),
+        verdict.counted(),
+        verdict.from());
   }
 
   @Override
@@ -206,7 +208,6 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
         if (!mirror.view().estate().isAt(line.device(), address)) {
           throw Home.outdated();
         }
-        book.noteAnExec(line, nowMs);
         yield inspect(line, nowMs);
       }
       case StoreCommand.Start(Line line, String task, StoreCommand.Stamp stamp) ->

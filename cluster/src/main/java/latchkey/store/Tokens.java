@@ -154,6 +154,7 @@ final class Tokens {
   private static final Codec<Receipt> RECEIPTS = Codec.of(Receipt.class);
 
   final Holdings unspentHeld = new Holdings();
+  private final Holdings unspentOnDevices = new Holdings();
   final Holdings receiptsHeld = new Holdings();
   final Home home;
   private final Mirror mirror;
@@ -361,6 +362,7 @@ final class Tokens {
   void dropUnspent() {
     unspent.clear();
     unspentHeld.clear();
+    unspentOnDevices.clear();
   }
 
   /** For when shells may have been forgotten, whose names the mints have given out again. */
@@ -385,6 +387,11 @@ final class Tokens {
 
   private void count(Unspent token, int change) {
     unspentHeld.add(token.minted().signIn().principal(), change);
+    unspentOnDevices.add(holderAndDevice(token), change);
+  }
+
+  private static String holderAndDevice(Unspent token) {
+    return token.minted().signIn().principal() + ' ' + token.minted().device();
   }
 
   private Redemption decide(Unspent token, StoreCommand.Redeem redeem, long nowMs) {
@@ -405,7 +412,12 @@ final class Tokens {
         .open(
             line,
             new Opening(
-                token.minted(), token.number(), lastNumber, nowMs, redeem.loginLifetimeMs()),
+                token.minted(),
+                token.number(),
+                lastNumber,
+                nowMs,
+                redeem.loginLifetimeMs(),
+                unspentOnDevices.of(holderAndDevice(token)) > 0),
             redeem.sender().map(Sender::rememberedShells).orElse(0));
     return receipt.redemption(false, Optional.of(lines.get().summary(line, nowMs)));
   }

@@ -5,6 +5,7 @@ import static latchkey.model.Refusal.NO_LOGIN;
 import static latchkey.model.Refusal.REVOKED;
 import static latchkey.store.Shard.JUMP_HOST;
 import static latchkey.store.Shard.LIFETIME_MS;
+import static latchkey.store.logins.SessionRecord.Kind.EXEC;
 import static latchkey.store.logins.SessionRecord.Kind.START;
 import static latchkey.store.logins.SessionRecord.Kind.STOP;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,7 +23,6 @@ import latchkey.model.LoginName;
 import latchkey.model.Platform;
 import latchkey.model.Subject;
 import latchkey.store.Shard.Session;
-import latchkey.testing.KnownIssue;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -390,17 +390,54 @@ class LoginRightsTest {
     assertThat(bobs.movedTo(heir).command()).isEmpty();
   }
 
-  @KnownIssue
-  @Test
-  void withNoRecordsALogoutSparesTheNextRunOnItsPort() {
+  @ParameterizedTest
+  @CsvSource({
+    "first, 1, 2, true",
+    "second, 1, 2, true",
+    "first, 1, 1, false",
+    "second, 1, 1, false",
+    "none, 1, 2, false"
+  })
+  void withNoRecordsALogoutSparesTheNextRunOnItsPortIfEachLoginHadAnExec(
+      String newestAtTheFirstExec, long firstId, long secondId, boolean spared) {
     Session second = shard.mint("alice", router);
     Session first = shard.logIn("alice", router);
-    shard.state.apply(new StoreCommand.Exec(first.line, router.prefix(), 1, 0));
+    if (newestAtTheFirstExec.equals("first")) {
+      first.account(EXEC, Long.toString(first.serial), firstId);
+    }
     second.redeem(first.line);
-    shard.state.apply(new StoreCommand.Exec(first.line, router.prefix(), 2, 0));
+    if (newestAtTheFirstExec.equals("second")) {
+      first.account(EXEC, Long.toString(second.serial), firstId);
+    }
+    second.account(EXEC, Long.toString(second.serial), secondId);
+    shard.restart();
 
     shard.logOut(first.signIn);
 
-    assertThat(second.command()).isEmpty();
+    assertThat(second.command().isEmpty()).isEqualTo(spared);
+    shard.logOut(second.signIn);
+    assertThat(second.command()).contains(NO_LOGIN);
+  }
+
+  @Test
+  void anExecFromBeforeALateCopyOfALoginIsNotTakenForThatOnes() {
+    Session late = shard.mint("alice", router);
+    Session shell = shard.logIn("alice", router);
+    shell.account(EXEC, Long.toString(shell.serial));
+    late.redeem(shell.line);
+    shell.account(EXEC, Long.toString(shell.serial));
+
+    shard.logOut(shell.signIn);
+
+    assertThat(shell.command()).contains(NO_LOGIN);
+  }
+
+  @Test
+  void noExecIsCountedOfALoginThatNoOtherTokenCanFollow() {
+    shard.mint("alice", nexus);
+    shard.mint("bob", router);
+    Session alone = shard.logIn("alice", router);
+
+    assertThat(shard.state.lines().summary(alone.line, shard.nowMs).counted()).isZero();
   }
 }

@@ -28,12 +28,14 @@ public interface Client {
   /** Whether data in an ASCII START is the password. RFC 8907 §5.4.2.1 says to ignore it. */
   boolean sendsPasswordInStart();
 
-  CompletableFuture<AuthenticationReply> logIn(Caller caller, String password, int sessionId);
+  /** {@code promptedMsAgo} is how long ago the password was asked for, or 0 if it came unasked. */
+  CompletableFuture<AuthenticationReply> logIn(
+      Caller caller, String password, int sessionId, long promptedMsAgo);
 
   /** A login was refused for its method, before any password was looked at. */
   void refusedMethod(Caller caller, String reason);
 
-  CompletableFuture<AuthorizationReply> authorize(AuthorizationRequest request);
+  CompletableFuture<AuthorizationReply> authorize(AuthorizationRequest request, int sessionId);
 
   /** Whether nothing that is known speaks against the request. That is too little to act on. */
   boolean seemsGood(AuthorizationRequest request);

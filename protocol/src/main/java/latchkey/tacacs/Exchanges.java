@@ -189,7 +189,8 @@ final class Exchanges {
         relayed == null || relayed.objection == null
             ? next
             : new Dialogue.Refused(caller, relayed.objection.reason());
-    await(header, key, started(() -> proceed(header, key, ours, client.under(key))));
+    long promptedMsAgo = transport.monotonicMs() + PROMPT_MS - prompt.expiresMs();
+    await(header, key, started(() -> proceed(header, key, ours, client.under(key), promptedMsAgo)));
     return false;
   }
 
@@ -323,19 +324,26 @@ final class Exchanges {
     return switch (request.body()) {
       case AuthenticationStart start ->
           proceed(
-              header, request.key(), Dialogue.begin(start, client.sendsPasswordInStart()), client);
+              header,
+              request.key(),
+              Dialogue.begin(start, client.sendsPasswordInStart()),
+              client,
+              0);
       case AuthorizationRequest authorization ->
-          inTime(MandatoryArguments.authorize(authorization, client), authorization, client);
+          inTime(
+              MandatoryArguments.authorize(authorization, header.sessionId(), client),
+              authorization,
+              client);
       case AccountingRequest record when record.hasValidFlags() -> client.account(record);
       default -> completedFuture(undecided(header, "The request is not valid."));
     };
   }
 
   private CompletableFuture<? extends Body> proceed(
-      Header header, byte[] key, Dialogue dialogue, Client client) {
+      Header header, byte[] key, Dialogue dialogue, Client client, long promptedMsAgo) {
     return switch (dialogue) {
       case Dialogue.Complete(Caller caller, String password) ->
-          client.logIn(caller, password, header.sessionId());
+          client.logIn(caller, password, header.sessionId(), promptedMsAgo);
       case Dialogue.Refused(Caller caller, String reason) -> {
         client.refusedMethod(caller, reason);
         yield completedFuture(new AuthenticationReply(Status.FAIL, reason));

@@ -17,9 +17,9 @@ final class MandatoryArguments {
   private MandatoryArguments() {}
 
   static CompletableFuture<AuthorizationReply> authorize(
-      AuthorizationRequest request, Client client) {
+      AuthorizationRequest request, int sessionId, Client client) {
     List<String> asked = request.arguments().all();
-    CompletableFuture<AuthorizationReply> decision = client.authorize(request);
+    CompletableFuture<AuthorizationReply> decision = client.authorize(request, sessionId);
     for (int i = 0; i < asked.size(); i++) {
       String argument = asked.get(i);
       if (!isHandled(argument) && isMandatory(argument)) {

@@ -84,7 +84,8 @@ final class FakeDevice implements Clients, Client {
   }
 
   @Override
-  public CompletableFuture<AuthenticationReply> logIn(Caller caller, String password, int id) {
+  public CompletableFuture<AuthenticationReply> logIn(
+      Caller caller, String password, int id, long promptedMsAgo) {
     logins.add(caller.user() + "/" + password + "/" + id);
     var status =
         password.equals("right")
@@ -99,7 +100,7 @@ final class FakeDevice implements Clients, Client {
   }
 
   @Override
-  public CompletableFuture<AuthorizationReply> authorize(AuthorizationRequest request) {
+  public CompletableFuture<AuthorizationReply> authorize(AuthorizationRequest request, int id) {
     return decision.get();
   }
 

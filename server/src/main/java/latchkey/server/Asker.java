@@ -14,6 +14,7 @@ import latchkey.model.Prefix;
  * @param line what the request names
  * @param provenFor whether a record takes the key that the request came under. The box's record may
  *     be another by the time that the request is decided
+ * @param exchange what TACACS+ shows of the request's past
  */
 public record Asker(
     Device device,
@@ -22,13 +23,24 @@ public record Asker(
     String port,
     String remoteAddress,
     Line line,
-    Predicate<Device> provenFor) {
+    Predicate<Device> provenFor,
+    Exchange exchange) {
+  /**
+   * Each is 0 if it is not known.
+   *
+   * @param id the session id, which a resend may have too
+   * @param promptedMsAgo how long before the request its device was asked for the password
+   */
+  public record Exchange(int id, long promptedMsAgo) {
+    static final Exchange UNKNOWN = new Exchange(0, 0);
+  }
+
   private static final int LEADING_FIELDS = 12;
 
   /** For a request that came under no key. */
   public Asker(
       Device device, Prefix address, String user, String port, String remoteAddress, Line line) {
-    this(device, address, user, port, remoteAddress, line, _ -> true);
+    this(device, address, user, port, remoteAddress, line, _ -> true, Exchange.UNKNOWN);
   }
 
   /** {@code name} is how {@code user} was read. */
@@ -53,11 +65,16 @@ public record Asker(
     return record.equals(device)
         ? this
         : of(line.loginName(), record, address, user, port, remoteAddress, line.isOverRadius())
-            .onlyFor(provenFor);
+            .onlyFor(provenFor)
+            .in(exchange);
   }
 
   public Asker onlyFor(Predicate<Device> records) {
-    return new Asker(device, address, user, port, remoteAddress, line, records);
+    return new Asker(device, address, user, port, remoteAddress, line, records, exchange);
+  }
+
+  public Asker in(Exchange past) {
+    return new Asker(device, address, user, port, remoteAddress, line, provenFor, past);
   }
 
   public Occasion occasion(long timeMs) {

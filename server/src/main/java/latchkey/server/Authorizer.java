@@ -17,14 +17,13 @@ import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Layout;
 import latchkey.model.Line;
-import latchkey.model.LineKind;
+import latchkey.model.Occasion;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Rights;
 import latchkey.runtime.Pauses;
 import latchkey.server.CountedExecs.ExecId;
 import latchkey.store.LineSummary;
-import latchkey.store.StoreCommand;
 import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +48,7 @@ public final class Authorizer {
   private final Naming naming;
   private final CountedExecs counted;
   private final Pauses pauses;
+  private final PortExecs portExecs;
   private final UpstreamGuard upstreamGuard;
   private final Map<Layout.Shard, LineReads> reads = new ConcurrentHashMap<>();
   private final LongAdder permits = new LongAdder();
@@ -60,6 +60,7 @@ public final class Authorizer {
     upstreamGuard = new UpstreamGuard(core, this::readsOf);
     counted = new CountedExecs(core, cache);
     pauses = new Pauses(core.loop);
+    portExecs = new PortExecs(core, pauses);
   }
 
   public CompletableFuture<Authorization> exec(Asker asker) {
@@ -127,7 +128,7 @@ public final class Authorizer {
     LineCache.Entry live = underALease(line, nowMs);
     Estate estate = core.foresight.estate();
     Rights rights = live == null ? null : live.rights(estate, asker, core.lease.timeAt(nowMs));
-    if (live == null || rights == null) {
+    if (live == null || rights == null || (command == null && live.countsExecs())) {
       Refusal known = knownAgainst(asker, command);
       return known != null
           ? completedFuture(audited(asker, command, new Authorization.Deny(known)))
@@ -152,7 +153,7 @@ public final class Authorizer {
     if (last != null && DeadLines.isFinal(line, last, core.view())) {
       return last;
     }
-    Rights rights = command != null && core.lease.standing().serves() ? rightsOn(asker) : null;
+    Rights rights = command != null && core.lease.standing().serves() ? mostRightsOn(asker) : null;
     return rights != null && byRules(rights, command) instanceof Authorization.Deny(Refusal rule)
         ? rule
         : null;
@@ -203,23 +204,26 @@ public final class Authorizer {
   /** A server that gets its CPU in bursts may have time for one round trip, but not for two. */
   private CompletableFuture<Decided> orFromTheCache(
       CompletableFuture<Decided> asked, Asker asker, @Nullable String command) {
+    LineCache.Entry known = cache.get(asker.line(), core.loop.monotonicMs());
+    if (command == null && known != null && known.countsExecs()) {
+      return core.failingAfter(PortExecs.PATIENCE_MS, Refusal.NO_STORE, asked)
+          .exceptionallyCompose(
+              _ -> fromTheCache(asker, null).map(CompletableFuture::completedFuture).orElse(asked));
+    }
     CompletableFuture<Decided> first = asked.copy();
     var _ =
         core.loop
             .call(() -> core.lease.await(Core.DEVICE_PATIENCE_MS))
-            .thenRun(
-                () -> {
-                  long nowMs = core.loop.monotonicMs();
-                  LineCache.Entry live = underALease(asker.line(), nowMs);
-                  Rights rights =
-                      live == null || live.isOld(nowMs)
-                          ? null
-                          : live.rights(core.foresight.estate(), asker, core.lease.timeAt(nowMs));
-                  if (rights != null) {
-                    first.complete(new Decided(asker, byRules(rights, command)));
-                  }
-                });
+            .thenRun(() -> fromTheCache(asker, command).ifPresent(first::complete));
     return first;
+  }
+
+  private Optional<Decided> fromTheCache(Asker asker, @Nullable String command) {
+    long nowMs = core.loop.monotonicMs();
+    return Optional.ofNullable(underALease(asker.line(), nowMs))
+        .filter(live -> !live.isOld(nowMs))
+        .map(live -> live.rights(core.foresight.estate(), asker, core.lease.timeAt(nowMs)))
+        .map(rights -> new Decided(asker, byRules(rights, command)));
   }
 
   private LineCache.@Nullable Entry underALease(Line line, long nowMs) {
@@ -267,13 +271,13 @@ public final class Authorizer {
             asker,
             () ->
                 command == null
-                    ? readForAnExec(asker).thenCompose(it -> orOnItsNewPort(it, asker, startMs))
+                    ? portExecs.counting(asker, id, startMs, () -> readForAnExec(asker))
                     : read(asker))
         .thenApply(
             summary ->
                 summary.refusal().isEmpty() && !naming.hasARecord(asker)
                     ? new Authorization.Deny(Refusal.UNKNOWN_SUBJECT)
-                    : byLine(summary, rightsOn(asker), command));
+                    : byLine(summary, rightsOn(asker, summary), command));
   }
 
   private Authorization denial(Asker asker, Refusal reason) {
@@ -286,6 +290,21 @@ public final class Authorizer {
     return core.foresight
         .estate()
         .rights(line.user(), line.device(), asker.occasion(core.lease.timeMs()));
+  }
+
+  private @Nullable Rights rightsOn(Asker asker, LineSummary summary) {
+    return new LoginAddresses(summary.from(), core.foresight.estate(), asker, core.lease.timeMs())
+        .rights();
+  }
+
+  /** Only its shard knows where a shell is from that asks for itself. */
+  private @Nullable Rights mostRightsOn(Asker asker) {
+    Line line = asker.line();
+    return asker.device().platform().checksAreAdvice()
+        ? core.foresight
+            .estate()
+            .rights(line.user(), line.device(), Occasion.at(core.lease.timeMs()))
+        : rightsOn(asker);
   }
 
   /** Just after a stop there may be time for only one round trip. */
@@ -302,29 +321,6 @@ public final class Authorizer {
     return asker.line().mayBeKeptAnywhere() && Feature.LOGIN_NAMES.isOnAt(core.mirror.level())
         ? new LoginSearch(core, asker, this::readsOf).run()
         : read(asker);
-  }
-
-  /**
-   * An exec shows that the port's newest login was no late copy, so a logged-out shell has left.
-   */
-  private CompletableFuture<LineSummary> orOnItsNewPort(
-      LineSummary read, Asker asker, long startMs) {
-    Line line = asker.line();
-    if (line.kind() != LineKind.OWN_PORT
-        || !read.refusal().equals(Optional.of(Refusal.NO_LOGIN))
-        || !core.view().marks().hasALogoutOf(line.user())) {
-      return completedFuture(read);
-    }
-    var exec = new StoreCommand.Exec(line, asker.address(), 0, 0);
-    long leftMs = startMs + Core.HOLD_MS - core.loop.monotonicMs();
-    var asked =
-        core.loop
-            .call(
-                () ->
-                    core.shard(core.around.layout().holderOf(asker.device(), line))
-                        .decide(core.mirror.index(), () -> exec, LineSummary.class, leftMs))
-            .thenCompose(it -> it.refusal().isEmpty() ? read(asker) : completedFuture(read));
-    return core.failingAfter(leftMs, Refusal.NO_STORE, asked).exceptionally(_ -> read);
   }
 
   /**

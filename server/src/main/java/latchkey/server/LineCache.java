@@ -2,6 +2,7 @@ package latchkey.server;
 
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -60,6 +61,7 @@ final class LineCache {
         Device device,
         Prefix address,
         String remoteAddress,
+        List<String> from,
         int period,
         Rights rights) {}
 
@@ -78,6 +80,8 @@ final class LineCache {
     private volatile long usedAtMs;
     private volatile @Nullable Worked worked;
     private volatile @Nullable Minted login;
+    private volatile boolean countsExecs;
+    private volatile List<String> from = List.of();
 
     /** By the records that came to this server. These two decide only how soon memory is freed. */
     private int sessions;
@@ -87,6 +91,11 @@ final class LineCache {
     /** Whether the shard should get a chance to answer before this yes is used. */
     boolean isOld(long nowMs) {
       return nowMs - askedAtMs >= UNASKED_MS;
+    }
+
+    /** See {@link PortExecs}. */
+    boolean countsExecs() {
+      return countsExecs;
     }
 
     /** True about once in each period, so that a busy line never has to wait. */
@@ -100,28 +109,36 @@ final class LineCache {
 
     /**
      * By the estate as it is now, and worked out again only when that changes or a grant begins or
-     * ends. Null if the user has no role, or if the asker's address no longer has the record that
-     * it was named by.
+     * ends. Null if the user has no role, if the asker's address no longer has the record that it
+     * was named by, or if only the shard can say where the shell is from.
      */
     @Nullable Rights rights(Estate estate, Asker asker, long timeMs) {
       Worked known = worked;
+      List<String> addresses = from;
       int period = estate.policy().periodOf(timeMs);
       if (known != null
           && known.estate() == estate
           && known.device().equals(asker.device())
           && known.address().equals(asker.address())
           && known.period() == period
+          && known.from().equals(addresses)
           && known.remoteAddress().equals(asker.remoteAddress())) {
         return known.rights();
       }
-      Rights rights =
-          estate.rights(asker.line().user(), asker.line().device(), asker.occasion(timeMs));
+      var logins = new LoginAddresses(addresses, estate, asker, timeMs);
+      Rights rights = logins.needsTheShard() ? null : logins.rights();
       if (rights == null || !asker.device().equals(estate.deviceAt(asker.address()))) {
         return null;
       }
       worked =
           new Worked(
-              estate, asker.device(), asker.address(), asker.remoteAddress(), period, rights);
+              estate,
+              asker.device(),
+              asker.address(),
+              asker.remoteAddress(),
+              addresses,
+              period,
+              rights);
       return rights;
     }
 
@@ -190,6 +207,10 @@ final class LineCache {
     Minted login = summary.login().orElse(null);
     if (!Objects.equals(login, entry.login)) {
       entry.login = login;
+    }
+    entry.countsExecs = summary.counted() != 0;
+    if (!summary.from().equals(entry.from)) {
+      entry.from = summary.from();
     }
     entry.endMs =
         askedAtMs + (kept ? summary.liveForMs() : Math.min(BRIEF_MS, summary.liveForMs()));

@@ -73,7 +73,7 @@ class SessionReportsTest {
       var _ = device.account(new AccountingRequest(AccountingRequest.START, caller, session));
       commands.add(
           device.authorize(
-              new AuthorizationRequest(caller, Arguments.of("service=shell", "cmd=show"))));
+              new AuthorizationRequest(caller, Arguments.of("service=shell", "cmd=show")), 1));
     }
     assertThat(shell.stop()).isEqualTo(DONE);
 

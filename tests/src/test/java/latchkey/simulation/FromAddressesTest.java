@@ -17,9 +17,10 @@ import latchkey.model.Role;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
-import latchkey.testing.KnownIssue;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A grant's addresses are those that users log in from. */
@@ -27,9 +28,8 @@ class FromAddressesTest {
   private final World world = World.threeRegions(1);
   private final Client west = world.region(WEST);
 
-  @KnownIssue
-  @Test
-  void aLinuxShellThatNamesNoAddressHasThatOfItsLogin() {
+  @BeforeEach
+  void grantOnlyToTheInside() {
     var inside = new Conditions(List.of(Prefix.parse("192.0.2.0/28")), 0, 0);
     List<String> all = List.of("*");
     west.apply(
@@ -49,9 +49,24 @@ class FromAddressesTest {
                 Optional.empty(),
                 Optional.empty())));
     world.runFor(ofSeconds(2));
+  }
 
+  @Test
+  void aLinuxShellThatNamesNoAddressHasThatOfItsLogin() {
     assertThat(logIn(ALICE, "192.0.2.5").run("/bin/ls")).isEqualTo(Outcome.PERMITTED);
     assertThat(logIn(BOB, "203.0.113.9").run("/bin/ls")).isEqualTo(Outcome.RULE);
+  }
+
+  @Test
+  void andOneThatMayBeOfSeveralLoginsHasWhatAllTheirAddressesGive() {
+    Shell inside = logIn(ALICE, "192.0.2.5");
+    logIn(ALICE, "192.0.2.6");
+    var other = world.region(Region.EAST);
+    assertThat(other.run(inside, "/bin/ls")).isEqualTo(Outcome.PERMITTED);
+
+    Shell outside = logIn(ALICE, "203.0.113.9");
+
+    assertThat(other.run(outside, "/bin/ls")).isEqualTo(Outcome.RULE);
   }
 
   private Shell logIn(String user, String address) {

@@ -20,11 +20,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import latchkey.model.Mark;
 import latchkey.model.Platform;
 import latchkey.model.Subject;
 import latchkey.simulation.world.Holder;
 import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Region;
 import latchkey.simulation.world.World;
 
 /** A logout ends its own logins, and retires no name. An expired sign-in can do nothing else. */
@@ -161,5 +163,51 @@ class LogoutTest {
 
     assertThat(next.exec()).isEqualTo(PERMITTED);
     assertThat(next.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void withNoAccountingALogoutSparesTheNextRunOnThePortWhicheverServersItAsks(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    for (Region region : Region.ALL) {
+      var first = new Holder(west.server(), west.signIn(BACKUP));
+      var second = new Holder(west.server(), west.signIn(BACKUP));
+      var shells =
+          Stream.of(first, second)
+              .map(run -> west.connect(run.signedIn(), ROUTER, "tty" + region.label()))
+              .toList();
+      for (var shell : shells) {
+        assertThat(shell.redeem()).isEqualTo(ACCEPTED);
+        assertThat(shell.execAt(world.region(region).server()).await()).isEqualTo(PERMITTED);
+      }
+
+      assertThat(first.logOut()).isEqualTo(SAVED);
+      assertThat(shells.getLast().run("show version")).isEqualTo(PERMITTED);
+
+      assertThat(second.logOut()).isEqualTo(SAVED);
+      assertThat(shells.getLast().run("show version")).isEqualTo(NO_LOGIN);
+    }
+  }
+
+  @InWorlds
+  void aLateLoginAndALateExecFromAPausedServerSpareNoLoggedOutShell(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    var paused = world.region(Region.EAST).server();
+    var run = new Holder(west.server(), west.signIn(BACKUP));
+    var late = west.connect(west.signIn(BACKUP), ROUTER, "tty2");
+    var shell = west.connect(run.signedIn(), ROUTER, "tty2");
+    assertThat(shell.redeem()).isEqualTo(ACCEPTED);
+    paused.process().pause();
+    var givenUp = shell.execAt(paused);
+    world.runFor(ofSeconds(3));
+    assertThat(shell.exec()).isEqualTo(PERMITTED);
+    assertThat(late.redeem()).isEqualTo(ACCEPTED);
+    paused.process().resume();
+    givenUp.await();
+
+    assertThat(run.logOut()).isEqualTo(SAVED);
+
+    assertThat(shell.run("show version")).isEqualTo(NO_LOGIN);
   }
 }

@@ -27,9 +27,25 @@ final class Accounting {
       return log;
     }
     LineLog heard = log.with(log.rows(), log.sessions().hearing(record));
+    if (record.kind() == SessionRecord.Kind.EXEC) {
+      return opened(heard, record.task());
+    }
     return record.kind() == SessionRecord.Kind.START
         ? started(heard, record, stranger)
         : stopped(heard, record);
+  }
+
+  /** An exec is taken for that of the oldest login which may still have owed one. */
+  private static LineLog opened(LineLog log, String newest) {
+    List<Row> rows = log.rows();
+    int last = Lists.indexOf(rows, row -> Long.toString(row.serials().token()).equals(newest));
+    for (int at = 0; last != Lists.NOWHERE && at <= last; at++) {
+      Row row = rows.get(at);
+      if (row.exec() == Row.Exec.AWAITED && (row.unstarted() > 0 || at == last)) {
+        return log.with(Lists.replacing(rows, at, row.withExec(Row.Exec.CAME)), log.sessions());
+      }
+    }
+    return log;
   }
 
   private static LineLog used(LineLog log) {

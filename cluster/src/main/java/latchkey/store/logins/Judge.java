@@ -1,6 +1,8 @@
 package latchkey.store.logins;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import latchkey.feed.View;
 import latchkey.model.Fate;
@@ -20,12 +22,22 @@ import org.jspecify.annotations.Nullable;
  * @param lostTheUpgrade its state is from before the upgrade, which judged a later one
  */
 public record Judge(View view, long nowMs, Doubts doubts, boolean lostTheUpgrade) {
-  /** Whether commands may run on a line: if there is no refusal, until then, under that login. */
-  public record Verdict(@Nullable Refusal refusal, long untilMs, Optional<Minted> login) {
+  /**
+   * Whether commands may run on a line: if there is no refusal, until then, under that login.
+   *
+   * @param counted the serial of its newest token if its execs are counted, or else 0
+   * @param from where its live logins came from, if its shells may name any address
+   */
+  public record Verdict(
+      @Nullable Refusal refusal,
+      long untilMs,
+      Optional<Minted> login,
+      long counted,
+      List<String> from) {
     static final Verdict NO_LOGIN = new Verdict(Refusal.NO_LOGIN, 0);
 
     public Verdict(Refusal refusal, long untilMs) {
-      this(refusal, untilMs, Optional.empty());
+      this(refusal, untilMs, Optional.empty(), 0, List.of());
     }
   }
 
@@ -51,16 +63,43 @@ public record Judge(View view, long nowMs, Doubts doubts, boolean lostTheUpgrade
       untilMs = Math.min(untilMs, endOfItsShell(log));
     }
     if (untilMs <= nowMs) {
-      return refusal == null ? Verdict.NO_LOGIN : new Verdict(refusal, 0);
+      return refusal == null
+          ? new Verdict(Refusal.NO_LOGIN, 0, Optional.empty(), countedOn(log), List.of())
+          : new Verdict(refusal, 0);
     }
     return refusal != null && log.line().kind() == LineKind.OWN_PORT
         ? new Verdict(Refusal.BARRED, 0)
-        : new Verdict(null, untilMs, Optional.ofNullable(newest).map(it -> it.tokenOn(log.line())));
+        : new Verdict(
+            null,
+            untilMs,
+            Optional.ofNullable(newest).map(it -> it.tokenOn(log.line())),
+            countedOn(log),
+            addressesOn(log));
+  }
+
+  private static long countedOn(LineLog log) {
+    return log.rows().isEmpty() || log.rows().getLast().exec() == Row.Exec.UNCOUNTED
+        ? 0
+        : log.rows().getLast().serials().token();
+  }
+
+  private List<String> addressesOn(LineLog log) {
+    if (!log.advised() || !Feature.FINAL_ENDINGS.isOnAt(view.level())) {
+      return List.of();
+    }
+    var addresses = new LinkedHashSet<String>();
+    for (Row row : log.rows().reversed()) {
+      if (!addresses.contains(row.terms().from()) && isLive(log, row)) {
+        addresses.add(row.terms().from());
+      }
+    }
+    return List.copyOf(addresses);
   }
 
   /**
    * A port's one shell is its newest login's, unless that was a late copy of a request. So the
-   * logout of an older login ends it too, until a record shows that the port has changed hands.
+   * logout of an older login ends it too, until an exec or a record shows that the port has changed
+   * hands.
    */
   private long endOfItsShell(LineLog log) {
     if (log.rows().size() < 2 || !Feature.FINAL_ENDINGS.isOnAt(view.level())) {
@@ -71,7 +110,7 @@ public record Judge(View view, long nowMs, Doubts doubts, boolean lostTheUpgrade
       if (row.isNamed() && (row.listed() || row.equals(newest)) && fate(log, row) == Fate.ENDED) {
         return 0;
       }
-      if (row.listed() && row.unstarted() == 0) {
+      if (row.exec() == Row.Exec.CAME || (row.listed() && row.unstarted() == 0)) {
         break;
       }
     }

@@ -108,7 +108,19 @@ public final class LoginBook {
         new Row.Terms(
             index, nowMs, nowMs + opening.lifetimeMs(), opening.lastMint(), Row.Past.NONE, from);
     LineLog before = log;
-    keep(before.plus(Row.of(opening.token(), terms), row -> judge.isLive(before, row)), nowMs);
+    Row login = Row.of(opening.token(), terms).withExec(execOf(opening, log));
+    keep(before.plus(login, row -> judge.isLive(before, row)), nowMs);
+  }
+
+  /** An older login's exec that nobody counts could be taken for this one's. */
+  private Row.Exec execOf(Opening opening, LineLog beside) {
+    boolean counted =
+        beside.line().kind() == LineKind.OWN_PORT
+            && Feature.FINAL_ENDINGS.isOnAt(mirror.level())
+            && (beside.rows().isEmpty()
+                ? opening.hasARival()
+                : beside.rows().getLast().exec() != Row.Exec.UNCOUNTED);
+    return counted ? Row.Exec.AWAITED : Row.Exec.UNCOUNTED;
   }
 
   /**
@@ -151,23 +163,6 @@ public final class LoginBook {
     boolean relayed =
         Feature.SHELLS_OF_OTHER_HOMES.isOnAt(view.level()) && view.names().isLeftToAnUpstream(line);
     return Row.unnamed(relayed ? view.index() : 0, view.index(), Row.Past.NONE);
-  }
-
-  /** A shell is opening, so those that logged out before the port's newest login have left it. */
-  public void noteAnExec(Line line, long nowMs) {
-    LineLog log = logOf(line, judge(nowMs));
-    if (!Feature.FINAL_ENDINGS.isOnAt(mirror.level())
-        || line.kind() != LineKind.OWN_PORT
-        || log.rows().size() < 2) {
-      return;
-    }
-    long newest = log.rows().getLast().terms().index();
-    var rows = new ArrayList<Row>();
-    for (Row row : log.rows()) {
-      long loggedOutAt = mirror.view().marks().loggedOutAt(row.tokenOn(line).signIn());
-      rows.add(loggedOutAt != 0 && loggedOutAt <= newest ? row.asStopped() : row);
-    }
-    keep(log.with(rows, log.sessions()), nowMs);
   }
 
   /** Takes over logins that were kept in another form. Their ports are in doubt. */

@@ -7,5 +7,11 @@ import latchkey.model.Minted;
  *
  * @param mint its place among the shard's mints
  * @param lastMint the shard's newest mint now
+ * @param hasARival its principal has another unspent token for the device
  */
-public record Opening(Minted token, long mint, long lastMint, long nowMs, long lifetimeMs) {}
+public record Opening(
+    Minted token, long mint, long lastMint, long nowMs, long lifetimeMs, boolean hasARival) {
+  public Opening(Minted token, long mint, long lastMint, long nowMs, long lifetimeMs) {
+    this(token, mint, lastMint, nowMs, lifetimeMs, false);
+  }
+}

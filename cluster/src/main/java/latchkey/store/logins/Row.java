@@ -3,6 +3,7 @@ package latchkey.store.logins;
 import latchkey.model.Line;
 import latchkey.model.Minted;
 import latchkey.model.SignIn;
+import latchkey.wire.Since;
 
 /**
  * One login on a line, which may also stand for earlier ones.
@@ -12,6 +13,7 @@ import latchkey.model.SignIn;
  * @param listed whether any session of theirs may be open
  * @param setAside an admin took one off the list that never asks, before any mark had hit it. The
  *     shell may have gone on, so a mark lists it again
+ * @param exec on a port of its own, whether it has been seen to open its shell
  */
 public record Row(
     Serials serials,
@@ -20,7 +22,8 @@ public record Row(
     long sinceIndex,
     int unstarted,
     boolean listed,
-    boolean setAside) {
+    boolean setAside,
+    @Since(6) Exec exec) {
 
   /** A {@link Minted} without the names, which its line has. */
   public record Serials(
@@ -49,6 +52,14 @@ public record Row(
     REVOKED
   }
 
+  /** Execs are counted only where two logins may have to share a port. */
+  public enum Exec {
+    UNCOUNTED,
+    AWAITED,
+    /** So it was no late copy of a request, and the logins before it have left the port. */
+    CAME
+  }
+
   /** Whose logins a row stands for. */
   public enum Breadth {
     TOKEN,
@@ -68,7 +79,7 @@ public record Row(
             by.expiresAtMs(),
             token.serial(),
             token.mintIndex());
-    return new Row(serials, terms, Breadth.TOKEN, terms.index(), 1, true, false);
+    return new Row(serials, terms, Breadth.TOKEN, terms.index(), 1, true, false, Exec.UNCOUNTED);
   }
 
   /** A forgotten login, as a session that started then has described it. It gives no rights. */
@@ -85,7 +96,8 @@ public record Row(
         sinceIndex,
         0,
         true,
-        false);
+        false,
+        Exec.UNCOUNTED);
   }
 
   public boolean isNamed() {
@@ -104,7 +116,7 @@ public record Row(
   }
 
   public Row withUnstarted(int count) {
-    return new Row(serials, terms, breadth, sinceIndex, count, true, setAside);
+    return new Row(serials, terms, breadth, sinceIndex, count, true, setAside, exec);
   }
 
   Row asListed() {
@@ -112,11 +124,15 @@ public record Row(
   }
 
   Row asStopped() {
-    return new Row(serials, terms, breadth, sinceIndex, 0, false, setAside);
+    return new Row(serials, terms, breadth, sinceIndex, 0, false, setAside, exec);
   }
 
   Row withSetAside(boolean aside) {
-    return new Row(serials, terms, breadth, sinceIndex, unstarted, listed, aside);
+    return new Row(serials, terms, breadth, sinceIndex, unstarted, listed, aside, exec);
+  }
+
+  Row withExec(Exec state) {
+    return new Row(serials, terms, breadth, sinceIndex, unstarted, listed, setAside, state);
   }
 
   public boolean mayBeOpen() {
@@ -132,12 +148,12 @@ public record Row(
             terms.lastMint(),
             terms.past(),
             terms.from());
-    return new Row(serials, ended, breadth, sinceIndex, unstarted, listed, setAside);
+    return new Row(serials, ended, breadth, sinceIndex, unstarted, listed, setAside, exec);
   }
 
   /** A row of its own for one of the tokens that this one stands for. */
   Row narrowedTo(long token) {
-    return new Row(serials.ofToken(token), terms, Breadth.TOKEN, sinceIndex, 0, true, false);
+    return new Row(serials.ofToken(token), terms, Breadth.TOKEN, sinceIndex, 0, true, false, exec);
   }
 
   boolean sharesASignInWith(Row other) {
@@ -158,6 +174,7 @@ public record Row(
         Math.min(sinceIndex, other.sinceIndex),
         unstarted + other.unstarted,
         listed || other.listed,
-        setAside || other.setAside);
+        setAside || other.setAside,
+        exec);
   }
 }

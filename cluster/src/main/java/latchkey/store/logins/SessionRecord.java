@@ -1,9 +1,11 @@
 package latchkey.store.logins;
 
 import latchkey.model.Line;
+import latchkey.wire.Since;
 
 /**
- * What a device has said of a session. It changes listings, and decides no command.
+ * What a device has said of a session. It changes listings, and may show that a port of its own has
+ * changed hands.
  *
  * @param task the device's name for the session, or empty
  * @param id the same for each copy of the record
@@ -24,6 +26,9 @@ public record SessionRecord(Kind kind, Line line, String task, long id, long hea
     START,
     STOP,
     /** It has asked about a command, so it is open. */
-    USE
+    USE,
+    /** It has asked to open. The task is the serial of the newest token on its line by then. */
+    @Since(6)
+    EXEC
   }
 }

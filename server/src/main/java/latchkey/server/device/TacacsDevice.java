@@ -91,8 +91,9 @@ final class TacacsDevice extends KnownDevice implements Client {
 
   @Override
   public CompletableFuture<AuthenticationReply> logIn(
-      Caller caller, String password, int sessionId) {
-    return as(asker(caller), asker -> logIn(asker, password, sessionId));
+      Caller caller, String password, int sessionId, long promptedMsAgo) {
+    var exchange = new Asker.Exchange(sessionId, promptedMsAgo);
+    return as(asker(caller), asker -> logIn(asker.in(exchange), password, sessionId));
   }
 
   private CompletableFuture<AuthenticationReply> logIn(
@@ -115,7 +116,8 @@ final class TacacsDevice extends KnownDevice implements Client {
   }
 
   @Override
-  public CompletableFuture<AuthorizationReply> authorize(AuthorizationRequest request) {
+  public CompletableFuture<AuthorizationReply> authorize(
+      AuthorizationRequest request, int sessionId) {
     Asker asker = asker(request.caller());
     Arguments arguments = request.arguments();
     String command = commandIn(arguments);
@@ -125,7 +127,7 @@ final class TacacsDevice extends KnownDevice implements Client {
     }
     return command.isEmpty()
         ? reply(
-            as(asker, broker.authorizer()::exec),
+            as(asker, it -> broker.authorizer().exec(it.in(new Asker.Exchange(sessionId, 0)))),
             rights -> AuthorizationReply.pass(replies.tacacs(rights)))
         : reply(as(asker, it -> broker.authorizer().command(it, command)), _ -> PERMITTED);
   }

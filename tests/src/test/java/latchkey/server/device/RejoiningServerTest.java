@@ -89,7 +89,7 @@ class RejoiningServerTest {
     changeWhileAway(router(false, NEW));
     var command = new AuthorizationRequest(CALLER, Arguments.of("service=shell", "cmd=show"));
 
-    assertThat(onRejoining(() -> overTacacs(OLD).authorize(command)).resultNow().status())
+    assertThat(onRejoining(() -> overTacacs(OLD).authorize(command, 1)).resultNow().status())
         .isEqualTo(AuthorizationReply.Status.FAIL);
   }
 
@@ -123,7 +123,7 @@ class RejoiningServerTest {
   }
 
   private AuthenticationReply.Status logInOnRejoining(String secret, String token) {
-    return onRejoining(() -> overTacacs(secret).logIn(CALLER, token, 1)).resultNow().status();
+    return onRejoining(() -> overTacacs(secret).logIn(CALLER, token, 1, 0)).resultNow().status();
   }
 
   private void changeWhileAway(Edit edit) {

@@ -54,7 +54,7 @@ class TacacsDeviceTest {
   private Status ask(Device device, String... arguments) {
     var port = TacacsPort.of(west.server().broker()).at(device.prefix().firstAddress());
     var request = new AuthorizationRequest(CALLER, Arguments.of(arguments));
-    var reply = west.server().process().call(() -> port.authorize(request));
+    var reply = west.server().process().call(() -> port.authorize(request, 1));
     world.runUntil(reply::isDone);
     return reply.resultNow().status();
   }
