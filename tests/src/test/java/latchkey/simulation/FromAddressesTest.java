@@ -1,7 +1,7 @@
 package latchkey.simulation;
 
 import static java.time.Duration.ofSeconds;
-import static latchkey.simulation.world.Population.ALICE;
+import static latchkey.simulation.world.Population.BACKUP;
 import static latchkey.simulation.world.Population.BOB;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -53,18 +53,18 @@ class FromAddressesTest {
 
   @Test
   void aLinuxShellThatNamesNoAddressHasThatOfItsLogin() {
-    assertThat(logIn(ALICE, "192.0.2.5").run("/bin/ls")).isEqualTo(Outcome.PERMITTED);
+    assertThat(logIn(BACKUP, "192.0.2.5").run("/bin/ls")).isEqualTo(Outcome.PERMITTED);
     assertThat(logIn(BOB, "203.0.113.9").run("/bin/ls")).isEqualTo(Outcome.RULE);
   }
 
   @Test
   void andOneThatMayBeOfSeveralLoginsHasWhatAllTheirAddressesGive() {
-    Shell inside = logIn(ALICE, "192.0.2.5");
-    logIn(ALICE, "192.0.2.6");
+    Shell inside = logIn(BACKUP, "192.0.2.5");
+    logIn(BACKUP, "192.0.2.6");
     var other = world.region(Region.EAST);
     assertThat(other.run(inside, "/bin/ls")).isEqualTo(Outcome.PERMITTED);
 
-    Shell outside = logIn(ALICE, "203.0.113.9");
+    Shell outside = logIn(BACKUP, "203.0.113.9");
 
     assertThat(other.run(outside, "/bin/ls")).isEqualTo(Outcome.RULE);
   }
