@@ -13,13 +13,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import latchkey.api.Json;
 import latchkey.api.Problem;
 import latchkey.api.StatusReply;
 import latchkey.api.TokenReply;
 import latchkey.api.TokenRequest;
 import latchkey.client.Transport.Response;
+import latchkey.testing.KnownIssue;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -48,6 +51,26 @@ class FailoverCasesTest {
 
       assertThat(minter).as(given.name()).isEqualTo(mint.from());
     }
+  }
+
+  /** It looks like the balancer of the cases, until it gets round to a handshake. */
+  @Test
+  @KnownIssue
+  void aHomeThatIsBusyForLongerIsWaitedForToo() {
+    var turnedAway = new AtomicInteger();
+    var client =
+        new Client(
+            (server, request) -> {
+              if (troubles.containsKey(server.toString()) && turnedAway.incrementAndGet() > 5) {
+                troubles.clear();
+              }
+              return answer(server, request);
+            },
+            List.of(URI.create("east.0"), URI.create("west.0")));
+    client.mint("me", "router").join();
+    troubles.put("west.0", "turns_away");
+
+    assertThat(client.mint("me", "router").join().id()).isEqualTo("west.0");
   }
 
   private CompletableFuture<Response> answer(URI server, Transport.Request request) {

@@ -32,7 +32,7 @@ record UpstreamRelay(TacacsDevice client, Prefix box, UpstreamServers servers) i
   private static final String SILENT =
       "The upstream TACACS+ server did not answer. A token still works.";
   private static final String RETIRED =
-      "A revoked or ended shell may have this name. Use a token, or ask an admin for: latchkey logins close";
+      "A revoked login shares this line, or an ended one may. Use a token, or ask an admin for: latchkey logins close";
 
   @Override
   public boolean takes(String user) {
