@@ -46,8 +46,12 @@ final class EditStory {
       EAST_IS_CUT_OFF,
       /** No hand-over runs. */
       STALL,
-      /** The edit is made at the previous feature level, and the newest is committed after it. */
-      UPGRADE
+      /** The edit is made while shells are counted, and the next level is committed after it. */
+      UPGRADE,
+      /**
+       * The edits up to that one are made at the previous level, and this one is then committed.
+       */
+      LAST_UPGRADE
     }
 
     boolean is(Kind wanted, int edit) {
@@ -75,7 +79,11 @@ final class EditStory {
   static void play(int level, InventoryEdit first, List<InventoryEdit> edits, Fault fault) {
     var story = new EditStory();
     story.found(
-        fault.kind() == Fault.Kind.UPGRADE ? Math.min(level - 1, Shard.COUNTING) : level,
+        switch (fault.kind()) {
+          case UPGRADE -> Math.min(level - 1, Shard.COUNTING);
+          case LAST_UPGRADE -> level - 1;
+          default -> level;
+        },
         first,
         edits.size());
     for (int at = 0; at < edits.size(); at++) {
@@ -117,7 +125,7 @@ final class EditStory {
       shards.handOver();
     }
     edit(edit);
-    if (fault.is(Fault.Kind.UPGRADE, at)) {
+    if (fault.is(Fault.Kind.UPGRADE, at) || fault.is(Fault.Kind.LAST_UPGRADE, at)) {
       shards.publish(upgrade());
     }
     if (fault.is(Fault.Kind.SNAPSHOT, at)) {
@@ -144,7 +152,7 @@ final class EditStory {
             .map(it -> Subject.principal(it.name.principal()))
             .distinct()
             .toList();
-    return level > Shard.COUNTING
+    return level == Shard.COUNTING + 1
         ? new Delta.Upgraded(level, barred, false)
         : new Delta.Raised(level);
   }

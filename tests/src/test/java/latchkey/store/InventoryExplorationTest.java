@@ -100,6 +100,9 @@ class InventoryExplorationTest {
       faults.add(new Fault(Fault.Kind.UPGRADE, 0, 0));
     }
     for (int first = 0; first < edits; first++) {
+      if (level == Level.NEWEST) {
+        faults.add(new Fault(Fault.Kind.LAST_UPGRADE, first, first));
+      }
       faults.add(new Fault(Fault.Kind.SNAPSHOT, first, first));
       for (int last = first; last < edits; last++) {
         faults.add(new Fault(Fault.Kind.WEST_IS_CUT_OFF, first, last));
