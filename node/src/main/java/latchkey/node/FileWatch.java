@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import latchkey.model.Digest;
 import org.slf4j.Logger;
@@ -46,7 +46,7 @@ final class FileWatch {
     final String what;
     final List<Path> files;
     final Reader reader;
-    List<Digest> taken;
+    List<Optional<Digest>> taken;
     String complaint = "";
 
     Watched(String what, List<Path> files, Reader reader) {
@@ -58,7 +58,7 @@ final class FileWatch {
 
     /** It tries again each time, since a certificate may not be valid yet. */
     void look() {
-      List<Digest> found = contents();
+      List<Optional<Digest>> found = contents();
       try {
         if (!found.equals(taken)) {
           reader.read();
@@ -74,17 +74,17 @@ final class FileWatch {
       }
     }
 
-    /** Empty if one cannot be read. */
-    private List<Digest> contents() {
-      var digests = new ArrayList<Digest>();
-      try {
-        for (Path file : files) {
-          digests.add(Digest.of(Files.readAllBytes(file)));
-        }
-        return digests;
-      } catch (IOException _) {
-        return List.of();
-      }
+    private List<Optional<Digest>> contents() {
+      return files.stream().map(FileWatch::digestOf).toList();
+    }
+  }
+
+  /** Empty if it cannot be read. A reader may need only some of its files. */
+  private static Optional<Digest> digestOf(Path file) {
+    try {
+      return Optional.of(Digest.of(Files.readAllBytes(file)));
+    } catch (IOException _) {
+      return Optional.empty();
     }
   }
 }
