@@ -55,16 +55,20 @@ public final class SignIns {
   /** Hashing yields the CPU, so on a full machine it may outlast a client. */
   private static final long HASH_LIMIT_MS = 6000;
 
+  private static final int DECOY_SECRET_BYTES = 20;
+
   private final Core core;
   private final Throttle hashes;
   private final Hashing passwords;
   private final LastAdmin lastAdmin;
+  private final Enrolment decoy;
 
   SignIns(Core core, Hashing passwords, LastAdmin lastAdmin) {
     this.lastAdmin = lastAdmin;
     this.core = core;
     hashes = core.pressure.throttle(HASHING);
     this.passwords = passwords;
+    decoy = Enrolment.of(Passwords.DECOY, new byte[DECOY_SECRET_BYTES], core.keyring);
   }
 
   /** From cached state, so that automation keeps working in a cut. */
@@ -188,16 +192,22 @@ public final class SignIns {
                     .isKeptOut(name)
                     .thenCompose(
                         keptOut ->
-                            enrolment.isEmpty()
-                                ? refuseAsSlowly(Refusal.BAD_CREDENTIALS)
-                                : keptOut
-                                    ? refuseAsSlowly(Refusal.LOCKED)
-                                    : spend(name, enrolment.get(), code, requestId, majority)));
+                            enrolment.isEmpty() || keptOut
+                                ? refuseAsSlowly(
+                                    enrolment.isEmpty() ? Refusal.BAD_CREDENTIALS : Refusal.LOCKED,
+                                    code,
+                                    requestId,
+                                    majority)
+                                : spend(name, enrolment.get(), code, requestId, majority)));
   }
 
-  /** Waits for one commit, as a spend does, so that neither time nor a cut shows the difference. */
-  private CompletableFuture<SignIn> refuseAsSlowly(Refusal why) {
-    return core.directory.checkMajority().thenCompose(_ -> failedFuture(new Refused(why)));
+  /** Spends the code for nobody, so that neither time nor a cut shows the difference. */
+  private CompletableFuture<SignIn> refuseAsSlowly(
+      Refusal why, String code, String requestId, Majority majority) {
+    return spend("", decoy, code, requestId, majority)
+        .exceptionallyCompose(
+            failure ->
+                failedFuture(Refused.reasonOf(failure).undecided() ? failure : new Refused(why)));
   }
 
   /** Runs slow hashing on its own pool, in its sender's turn, and continues on the loop. */

@@ -173,6 +173,23 @@ class CodesTest {
     assertThat(outcomes).startsWith(BAD_CREDENTIALS).endsWith(THROTTLED);
   }
 
+  @InWorlds
+  void aRightPasswordWithAWrongCodeTakesNoLongerThanAWrongOne(long seed) {
+    assertThat(timeToRefuseMs(seed, PASSWORD)).isEqualTo(timeToRefuseMs(seed, "guess"));
+  }
+
+  /** A world repeats itself for as long as the same messages are sent in it. */
+  private static long timeToRefuseMs(long seed, String password) {
+    var world = World.threeRegions(seed);
+    long beganMs = world.scheduler().nowMs();
+    for (Server server : world.servers().subList(0, 4)) {
+      assertThat(
+              world.history().signIn(server, world.code(ALICE, FAR_OFF), password, "cafe").await())
+          .isEqualTo(BAD_CREDENTIALS);
+    }
+    return world.scheduler().nowMs() - beganMs;
+  }
+
   static void guessFiveTimes(World world) {
     for (Server server : world.servers().subList(0, 5)) {
       assertThat(new Client(world, server).trySignIn(world.code(ALICE, FAR_OFF)))
