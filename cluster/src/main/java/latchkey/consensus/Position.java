@@ -23,6 +23,10 @@ public record Position(long term, long index) implements Comparable<Position> {
     return term / STRETCH_TERMS;
   }
 
+  public boolean isPastAStretch() {
+    return term - (era() << ERA_SHIFT) >= STRETCH_TERMS;
+  }
+
   /** Changes only where entries that were committed earlier may have been lost. */
   public long era() {
     return term >>> ERA_SHIFT;

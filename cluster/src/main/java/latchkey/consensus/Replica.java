@@ -334,6 +334,9 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     clock.logged(timeMs);
     machine.resumeEra(applied.era());
     machine.restore(in, version);
+    if (applied.isPastAStretch()) {
+      machine.resumeStretch(timeMs);
+    }
     onProgress.run();
   }
 

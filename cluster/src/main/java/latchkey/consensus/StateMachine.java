@@ -28,6 +28,9 @@ public interface StateMachine<C> {
    */
   default void enterStretch() {}
 
+  /** Follows the {@link #restore} of a snapshot from any stretch but its era's first. */
+  default void resumeStretch(long timeMs) {}
+
   /** The feature level that this state has reached. It never falls. */
   int level();
 

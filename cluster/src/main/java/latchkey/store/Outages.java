@@ -45,6 +45,8 @@ final class Outages {
   /** The same, at a level that keeps no doubt. No snapshot holds it, and no entry reads it. */
   private Optional<Outage> earlyRestart = Optional.empty();
 
+  private long firstLevelRestartMs;
+
   /** The time of the newest entry, or 0. */
   long lastEntryMs() {
     return lastEntryMs;
@@ -78,6 +80,20 @@ final class Outages {
 
   void noteEarlyRestart() {
     earlyRestart = Optional.of(latest);
+  }
+
+  /** Any outage since the region was last confirmed may have ended in such a restart. */
+  void recallEarlyRestart(long confirmedAtMs) {
+    earlyRestart = Optional.ofNullable(outages.peekLast()).filter(it -> it.toMs() > confirmedAtMs);
+  }
+
+  void noteRestartAtTheFirstLevel(long timeMs) {
+    firstLevelRestartMs = timeMs;
+  }
+
+  /** That level never learns whether it was restored, so this is never forgotten. It may be 0. */
+  long firstLevelRestartMs() {
+    return firstLevelRestartMs;
   }
 
   Optional<Outage> earlyRestart() {

@@ -415,6 +415,9 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     if (decided != null) {
       return completedFuture(decided);
     }
+    if (wasMintedBy(state.outages.firstLevelRestartMs(), redeem)) {
+      return failedFuture(new Refused(Refusal.UNKNOWN_TOKEN));
+    }
     Tokens.Forwarded moved = state.tokens.forwarded(redeem.hash());
     if (moved != null) {
       return forward(markIndex, redeem, moved, crossings);
@@ -436,12 +439,13 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
 
   /** Levels 2 and 3 end no token when they go on from disks that may be old. */
   private boolean mayHaveBeenSpent(StoreCommand.Redeem redeem) {
-    long lifetimeMs = around.settings().tokenLifetime().toMillis();
-    return state
-        .outages
-        .earlyRestart()
-        .filter(it -> state.tokens.expiresBy(redeem.hash(), it.fromMs() + lifetimeMs))
-        .isPresent();
+    return state.outages.earlyRestart().filter(it -> wasMintedBy(it.fromMs(), redeem)).isPresent();
+  }
+
+  private boolean wasMintedBy(long timeMs, StoreCommand.Redeem redeem) {
+    return timeMs != 0
+        && state.tokens.expiresBy(
+            redeem.hash(), timeMs + around.settings().tokenLifetime().toMillis());
   }
 
   /** A shard that is behind its sender may not know of a drain that has moved the token. */

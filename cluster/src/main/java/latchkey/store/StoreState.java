@@ -302,6 +302,18 @@ final class StoreState implements StateMachine<StoreCommand> {
       outages.beginDoubt();
     } else if (Feature.RESTORE_DETECTION.isOnAt(level())) {
       outages.noteEarlyRestart();
+    } else {
+      outages.noteRestartAtTheFirstLevel(nowMs);
+    }
+  }
+
+  /** Below level 4 no snapshot has the note of a restart. */
+  @Override
+  public void resumeStretch(long timeMs) {
+    if (!Feature.RESTORE_DETECTION.isOnAt(level())) {
+      outages.noteRestartAtTheFirstLevel(timeMs);
+    } else if (!Feature.CAUTIOUS_RESTORES.isOnAt(level())) {
+      outages.recallEarlyRestart(confirmedAtMs);
     }
   }
 

@@ -32,7 +32,9 @@ import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Feature;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -111,6 +113,21 @@ class OneEraTwiceTest {
     assertThat(thief.signIn().epoch()).isGreaterThanOrEqualTo(viewIn(WEST).marks().horizon());
     assertThat(west.tryMint(thief, SWITCH)).isEqualTo(upgradesAgain ? REVOKED : NO_LEASE);
     assertThat(west.logIn(DEPLOY, SWITCH).run("show version")).isEqualTo(PERMITTED);
+  }
+
+  /** The two histories' views are the same byte for byte, and have no place for a salt. */
+  @KnownIssue
+  @Test
+  void norDoesOneThatWasIssuedBeforeTheUpgrade() {
+    beginBeforeTheUpgrade(1);
+    Client west = world.region(WEST);
+    loseAll(Region.ALL, Way.RESTORE);
+    var thief = west.signIn(DEPLOY);
+    assertThat(west.revoke(thief.signIn().subject())).isEqualTo(SAVED);
+
+    loseAll(Region.ALL, Way.RESTORE);
+
+    assertThat(west.tryMint(thief, SWITCH)).isIn(REVOKED, NO_LEASE);
   }
 
   @ParameterizedTest

@@ -42,6 +42,8 @@ import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 import latchkey.wire.Feature;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A whole region that comes back from backups, and one that only lost power (P3, P5, P11). */
 class RestoresTest {
@@ -189,6 +191,36 @@ class RestoresTest {
     world.runFor(ofSeconds(15));
 
     assertThat(west.reuse(shell).redeem()).isEqualTo(UNKNOWN_TOKEN);
+    assertThat(west.logIn(DEPLOY, ROUTER).run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void norAtAnEarlyLevelWhoseMembersThenRestartFromNewSnapshots(int level) {
+    var world =
+        new World(
+            new Scheduler(level), Settings.parse(Map.of("token_lifetime", "10m")), new Tally());
+    world.foundAt(level);
+    world.boot();
+    world.runFor(ofSeconds(10));
+    var west = world.region(WEST);
+    var job = west.signIn(BACKUP);
+    var first = west.connect(job, ROUTER);
+    var second = west.connect(job, SWITCH);
+    backUp(world, WEST);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(4));
+    assertThat(List.of(first.redeem(), second.redeem())).containsOnly(ACCEPTED);
+
+    restore(world, WEST);
+    world.nodes(WEST).forEach(Node::start);
+    world.runFor(ofSeconds(15));
+    assertThat(west.reuse(first).redeem()).isNotEqualTo(ACCEPTED);
+    world.runFor(ofMinutes(8));
+    membersOf(world, WEST).forEach(Member::restart);
+    world.runFor(ofSeconds(15));
+
+    assertThat(west.reuse(second).redeem()).isNotEqualTo(ACCEPTED);
     assertThat(west.logIn(DEPLOY, ROUTER).run("show version")).isEqualTo(PERMITTED);
   }
 
