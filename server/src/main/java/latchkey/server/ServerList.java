@@ -45,11 +45,12 @@ public final class ServerList {
     kept = records;
   }
 
-  /** Records that a search of these times must be able to find. None if the directory is silent. */
+  /**
+   * Records that a search of these times must be able to find. Fails if the directory is silent.
+   */
   public CompletableFuture<List<Landmark>> landmarks(long fromMs, long untilMs) {
     return core.loop
         .call(() -> core.directory.servers(fromMs, untilMs))
-        .exceptionally(_ -> List.of())
         .thenApply(
             all ->
                 landmarksOf(all).stream()

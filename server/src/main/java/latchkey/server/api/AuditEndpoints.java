@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ import latchkey.audit.Place;
 import latchkey.audit.Search;
 import latchkey.audit.Stored;
 import latchkey.model.Abbreviations;
+import latchkey.model.Layout;
 import latchkey.model.Names;
 import latchkey.model.Need;
 import latchkey.model.Refusal;
@@ -127,19 +129,26 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
             ? CompletableFuture.completedFuture(List.of())
             : broker.servers().landmarks(since.timeMs(), search.untilMs());
     // Every landmark is older than the search, which waits for such records to be copied.
-    return CompletableFuture.allOf(stranded, landmarks)
+    CompletableFuture<Set<String>> doubted =
+        landmarks.thenCompose(_ -> stranded).exceptionally(_ -> everyRegion());
+    return CompletableFuture.allOf(stranded, doubted)
         .thenCompose(_ -> cluster.search(search, skipped))
         .thenCompose(
             answer ->
                 cluster
-                    .gaps(landmarks.resultNow(), answer.silent())
+                    .gaps(landmarks.exceptionally(_ -> List.of()).resultNow(), answer.silent())
                     .thenApplyAsync(
                         gaps ->
                             reply(
                                 shown(by, answer.found(), filter, limit),
                                 answer,
-                                stranded.resultNow(),
+                                doubted.resultNow(),
                                 gaps)));
+  }
+
+  /** Only the directory can say that a region has lost no records. */
+  private Set<String> everyRegion() {
+    return new TreeSet<>(broker.layout().regions().stream().map(Layout.Region::name).toList());
   }
 
   private List<Key> keys(Parameters given) {
