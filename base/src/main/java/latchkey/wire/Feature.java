@@ -173,6 +173,9 @@ public enum Feature {
   /** A late witness hands over each lock, its retired plain names and its devices' upstreams. */
   EXACT_LATE_DENIALS(6),
 
+  /** After an override, the directory takes what the audit log shows that it has lost. */
+  AUDITED_OVERRIDES(6),
+
   /** A region's devices can be given a home in another region. */
   DRAINS(5),
   /** A revocation retires every login name that it may hit, and no shard counts shells. */

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import latchkey.consensus.CommittedLevel;
 import latchkey.consensus.Done;
 import latchkey.consensus.GroupClient;
@@ -262,17 +263,46 @@ public final class DirectoryClient {
         new DirectoryRequest.Enlist(startedMs, last), Done.class, DECISION_TIMEOUT_MS);
   }
 
-  /** Every server, with its runs of these times, from the leader or else this region's member. */
+  /**
+   * The part of the audit log that this server is to read, or nothing if none is left. Fails with
+   * {@link Refusal#CONFLICT} while it is another's turn.
+   */
+  public CompletableFuture<Optional<UnreadAudit.Period>> beginReading() {
+    return read(new DirectoryRequest.BeginReading(), DirectoryRequest.Reading.class)
+        .thenApply(
+            it -> {
+              if (it.unread().isPresent() && !it.granted()) {
+                throw new Refused(Refusal.CONFLICT);
+              }
+              return it.unread();
+            });
+  }
+
+  public CompletableFuture<Saved> deny(AuditedDenials lost) {
+    var request = new DirectoryRequest.DenyAudited(lost);
+    return group.call(() -> request, Saved.class, Lane.BULK, DENIALS_TIMEOUT_MS);
+  }
+
+  public CompletableFuture<Done> endReading(UnreadAudit.Period read) {
+    return group.call(
+        new DirectoryRequest.EndReading(read.untilMs()), Done.class, DECISION_TIMEOUT_MS);
+  }
+
+  /** Every server, with its runs of these times, from the leader or else any member. */
   public CompletableFuture<List<ListedServer>> servers(long fromMs, long untilMs) {
     if (!Feature.SERVER_REGISTER.isOnAt(level.get())) {
       return completedFuture(List.of());
     }
     var request = new DirectoryRequest.ListServers(fromMs, untilMs);
     Class<DirectoryRequest.Servers> reply = DirectoryRequest.Servers.class;
-    return read(request, reply)
-        .exceptionallyCompose(
-            _ -> group.ask(nearMember, request, reply, Lane.LIVE, ANSWER_TIMEOUT_MS))
-        .thenApply(DirectoryRequest.Servers::all);
+    CompletableFuture<DirectoryRequest.Servers> answer = read(request, reply);
+    for (String member :
+        Stream.concat(Stream.of(nearMember), members().stream()).distinct().toList()) {
+      answer =
+          answer.exceptionallyCompose(
+              _ -> group.ask(member, request, reply, Lane.LIVE, ANSWER_TIMEOUT_MS));
+    }
+    return answer.thenApply(DirectoryRequest.Servers::all);
   }
 
   /** Commits a feature level. This client must send at that level. */

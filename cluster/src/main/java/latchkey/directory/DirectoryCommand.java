@@ -63,4 +63,12 @@ sealed interface DirectoryCommand {
   /** A shard says how far a drain has got. Gives {@link Saved}. */
   @Since(5)
   record AdvanceDrain(Drains.Progress progress) implements DirectoryCommand {}
+
+  /** Adds to an override what a server has read in the audit log. */
+  @Since(6)
+  record DenyAudited(AuditedDenials lost) implements DirectoryCommand {}
+
+  /** A server has read the whole of the {@link UnreadAudit} that ends at this time. */
+  @Since(6)
+  record EndReading(long untilMs) implements DirectoryCommand {}
 }

@@ -42,6 +42,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   private static final Replica.Pace PACE = new Replica.Pace(Tail.ENTRIES_IN_FLIGHT, 2, 500);
   private static final long MAX_PATIENCE_MS = 3000;
   private static final long PEER_TIMEOUT_MS = 500;
+  private static final long READING_MS = 20_000;
   private static final long PROMPT_COMMIT_MS = 500;
   private static final long MAX_PRUNE_PERIOD_MS = 600_000;
 
@@ -72,6 +73,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
 
   private final RandomGenerator random;
   private boolean salting;
+  private long nextReadingMs = Long.MIN_VALUE;
   private long foundingReign = -1;
 
   private DirectoryMember(
@@ -171,7 +173,10 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       case DirectoryRequest.NoteShard note ->
           Layout.POSSIBLE_SHARDS.contains(note.shard())
               && layout.members(note.shard()).contains(caller.id());
-      case DirectoryRequest.CheckReach _,
+      case DirectoryRequest.BeginReading _,
+          DirectoryRequest.DenyAudited _,
+          DirectoryRequest.EndReading _,
+          DirectoryRequest.CheckReach _,
           DirectoryRequest.CommitMarks _,
           DirectoryRequest.Enlist _,
           DirectoryRequest.ListCodeLocks _,
@@ -229,7 +234,12 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
                   _ ->
                       new DirectoryRequest.FoundRestore(
                           state.lastRestore().lacking(index, state.mirror().view()), markIndex()));
-      case DirectoryRequest.Deny(LateDenials late) -> deny(caller, late);
+      case DirectoryRequest.Deny(LateDenials late) -> deny(caller, new DirectoryCommand.Deny(late));
+      case DirectoryRequest.BeginReading() -> replica.barrier().thenApply(_ -> beginReading());
+      case DirectoryRequest.DenyAudited(AuditedDenials lost) ->
+          deny(caller, new DirectoryCommand.DenyAudited(lost));
+      case DirectoryRequest.EndReading(long untilMs) ->
+          replica.submit(new DirectoryCommand.EndReading(untilMs));
       case DirectoryRequest.Advance(Growth growth) ->
           submit(new DirectoryCommand.Advance(growth))
               .thenCompose(saved -> appliedByAPeer((Saved) saved));
@@ -320,8 +330,17 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
         .thenCompose(saved -> appliedByAPeer((Saved) saved));
   }
 
-  private CompletableFuture<Decision> deny(Identity caller, LateDenials late) {
-    return submit(new DirectoryCommand.Deny(late))
+  /** One server at a time, since a whole crowd would search for the same records. */
+  private DirectoryRequest.Reading beginReading() {
+    boolean granted = state.unreadAudit.period().isPresent() && loop.monotonicMs() >= nextReadingMs;
+    if (granted) {
+      nextReadingMs = loop.monotonicMs() + READING_MS;
+    }
+    return new DirectoryRequest.Reading(state.unreadAudit.period(), granted);
+  }
+
+  private CompletableFuture<Decision> deny(Identity caller, DirectoryCommand denials) {
+    return submit(denials)
         .thenCompose(
             result -> {
               var taken = (LastRestore.Taken) result;

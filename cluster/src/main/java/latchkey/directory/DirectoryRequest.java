@@ -131,4 +131,22 @@ sealed interface DirectoryRequest {
   /** From a witness's leader. Gives {@link Applied}, at once. */
   @Since(6)
   record Round(Uptake uptake) implements DirectoryRequest {}
+
+  /** Gives {@link Reading}. */
+  @Since(6)
+  record BeginReading() implements DirectoryRequest {}
+
+  /**
+   * @param unread empty if nothing is left to read
+   * @param granted false while another server may be reading it
+   */
+  record Reading(Optional<UnreadAudit.Period> unread, boolean granted) {}
+
+  /** Gives {@link Saved}. */
+  @Since(6)
+  record DenyAudited(AuditedDenials lost) implements DirectoryRequest {}
+
+  /** Gives {@link latchkey.consensus.Done}. */
+  @Since(6)
+  record EndReading(long untilMs) implements DirectoryRequest {}
 }

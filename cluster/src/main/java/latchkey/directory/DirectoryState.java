@@ -62,6 +62,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   private final Map<Long, Dated> bulks = new TreeMap<>();
   private final LastRestore lastRestore = new LastRestore();
   private final Tail tail = new Tail();
+  final UnreadAudit unreadAudit = new UnreadAudit();
   final ServerRegister servers = new ServerRegister();
   private long nowMs;
 
@@ -134,6 +135,12 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       case DirectoryCommand.Rescue(Account admin) -> rescue(admin);
       // These hold even if they shut out the last admin, whom a rescue then replaces.
       case DirectoryCommand.Deny(LateDenials late) -> lastRestore.take(late, mirror);
+      case DirectoryCommand.DenyAudited(AuditedDenials lost) ->
+          lastRestore.take(lost, unreadAudit, mirror);
+      case DirectoryCommand.EndReading(long untilMs) -> {
+        unreadAudit.endUpTo(untilMs);
+        yield Done.DONE;
+      }
     };
   }
 
@@ -150,6 +157,9 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
             : chosen;
     long[] unsure = tail.chains();
     long basis = view().index() - unsure.length;
+    if (view().index() > 0 && Feature.AUDITED_OVERRIDES.isOnAt(level())) {
+      unreadAudit.add(new UnreadAudit.Period(basis, lastSeenAtOrBelow(basis), nowMs));
+    }
     lastRestore.enterEra(era, basis, view(), unsure, FloorOverride.secondInEra(chosen, nowMs));
     mirror.jumpTo(
         view()
@@ -159,6 +169,14 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
                 LastRestore.both(unsure, changes.printsAfter(basis))));
     bulks.clear();
     codes.spendAll(nowMs);
+  }
+
+  private long lastSeenAtOrBelow(long index) {
+    return pastIndexes.stream()
+        .filter(it -> it.number() <= index)
+        .mapToLong(Dated::timeMs)
+        .max()
+        .orElse(0);
   }
 
   boolean needsSalt() {
@@ -533,6 +551,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
   }
 
   private Done prune(long markLifetimeMs) {
+    unreadAudit.endUpTo(nowMs - markLifetimeMs);
     long horizon = 0;
     while (!pastIndexes.isEmpty() && nowMs - pastIndexes.getFirst().timeMs() >= markLifetimeMs) {
       horizon = pastIndexes.removeFirst().number();
@@ -600,7 +619,8 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
         tail.freeze(),
         overtaking.recent().freeze(),
         ownMarks.freeze(),
-        proofs.freeze());
+        proofs.freeze(),
+        unreadAudit.freeze());
   }
 
   @Override
@@ -621,5 +641,6 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     overtaking.recent().restore(in, version);
     ownMarks.restore(in, version);
     proofs.restore(in, version);
+    unreadAudit.restore(in, version);
   }
 }

@@ -123,6 +123,15 @@ final class LastRestore {
     return new Taken(mirror.index(), lines);
   }
 
+  /** A witness that has had the change has said all that is left of it. */
+  Taken take(AuditedDenials lost, UnreadAudit unread, Mirror mirror) {
+    List<String> lines =
+        lost.index() == 0 || lacking(lost.index(), mirror.view()).isPresent()
+            ? unread.take(lost, mirror, origins)
+            : List.of();
+    return new Taken(mirror.index(), lines);
+  }
+
   /** Below level 4 no denials bring admins. */
   private List<String> takeLastPiece(LateDenials sent, Mirror mirror, long since) {
     var admins = new LateAdmins(state.admins());

@@ -400,6 +400,33 @@ class LateAdminsTest {
     assertThat(state.mirror().view().retirements().of(user).isOpen()).isTrue();
   }
 
+  @Test
+  void aLockFromTheAuditLogIsTakenOnceAndBesideNoWitnesssCopy() throws IOException {
+    overrideWithUpstreams();
+    var lock = new Mark(Mark.Kind.LOCK, Subject.device("d1"), 0);
+    lost.step(new Delta.Marked(List.of(lock)));
+
+    assertThat(readInTheLog(lock, lost.index())).containsExactly("lock device:d1");
+    assertThat(handOver(lost.view())).isEmpty();
+    long index = state.mirror().view().marks().lockOn(lock.subject());
+    state
+        .mirror()
+        .step(new Delta.Marked(List.of(new Mark(Mark.Kind.UNLOCK, lock.subject(), index))));
+
+    assertThat(readInTheLog(lock, lost.index())).as("a witness had it").isEmpty();
+    assertThat(readInTheLog(lock, 0)).hasSize(1);
+    assertThat(readInTheLog(lock, 0)).isEmpty();
+    state.apply(
+        new DirectoryCommand.EndReading(state.unreadAudit.period().orElseThrow().untilMs()));
+    assertThat(state.unreadAudit.period()).isEmpty();
+    assertThat(readInTheLog(lock, lost.index() + 1)).isEmpty();
+  }
+
+  private List<String> readInTheLog(Mark mark, long index) {
+    var read = new AuditedDenials(index, index, List.of(mark), List.of(), List.of());
+    return ((LastRestore.Taken) state.apply(new DirectoryCommand.DenyAudited(read))).lines();
+  }
+
   private void overrideWithUpstreams() {
     state.apply(new DirectoryCommand.Found(job("first", 1), Level.NEWEST));
     state

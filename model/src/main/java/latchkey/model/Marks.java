@@ -113,7 +113,11 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
    * together with its author's sign-in, so no lock is saved twice.
    */
   public long settledAt(LocalLock lock) {
-    Standing standing = standings.get(SETTLED + lock.number());
+    return settledAt(lock.number());
+  }
+
+  public long settledAt(long localLock) {
+    Standing standing = standings.get(SETTLED + localLock);
     return standing == null ? 0 : standing.revokedAt();
   }
 

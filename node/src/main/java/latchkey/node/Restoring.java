@@ -80,7 +80,7 @@ public final class Restoring implements AutoCloseable {
   static final String NOTE_FILE = "restored";
 
   /** Covers a long change, whose records are written first, and clocks that disagree. */
-  private static final Duration AUDIT_MARGIN = Duration.ofHours(1);
+  static final Duration AUDIT_MARGIN = Duration.ofHours(1);
 
   private static final int STAND_IN_SECRET_BYTES = 32;
 
@@ -172,6 +172,9 @@ public final class Restoring implements AutoCloseable {
     var replay = new Replay(mirror, origins, planner);
     LaterRecords later = readAudit(basis, auditFiles);
     int replayed = replay.run(later);
+    if (Feature.LOCAL_LOCKS.isOnAt(mirror.level())) {
+      replay.saveLocalLocks(later, node.loop.call(new Survivors(around)::localLocks).join());
+    }
     newestIndex = Math.max(later.newestIndex(), known.outlook().reach());
     notes.addAll(replay.notes());
     new NoticedDenials(known)
@@ -272,12 +275,13 @@ public final class Restoring implements AutoCloseable {
 
   private LaterRecords readAudit(Basis basis, List<Path> files) throws IOException {
     long sinceMs = Math.max(0, completeUntilMs - AUDIT_MARGIN.toMillis());
-    var audit = new AuditSources(new LaterRecords(basis, sinceMs));
+    long marksSinceMs = Math.max(0, sinceMs - config.settings().markLifetime().toMillis());
+    var audit = new AuditSources(new LaterRecords(basis, sinceMs, marksSinceMs));
     for (Path path : files) {
       audit.read(path).forEach(file -> notes.add("Part of " + file + " could not be read."));
     }
     var channel = new Channel(node.loop, around.link(), mirror::level);
-    Set<String> unanswered = audit.search(new ClusterSearch(around.layouts(), channel));
+    Set<String> unanswered = audit.search(new ClusterSearch(around.layouts(), channel)).regions();
     if (!unanswered.isEmpty()) {
       notes.add("Audit records of " + String.join(", ", unanswered) + " may be missing.");
     }

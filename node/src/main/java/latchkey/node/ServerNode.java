@@ -163,6 +163,7 @@ public final class ServerNode {
     var upkeeps = new UpkeepMetrics(metrics, node.id(), upkeep);
     MemberMetrics.register(metrics, broker, log.inquiry, upkeeps, node.loop, region);
     log.readOldFiles();
+    new OverrideReader(node, broker, log.search).start();
     node.own(
         ApiServer.start(
             node.resolve(config.api()),

@@ -25,13 +25,15 @@ import latchkey.audit.disk.Zstandard;
 public record AuditSources(LaterRecords records) {
   private static final int PAGE_RECORDS = 10_000;
 
-  /** Returns the regions whose records may be missing. */
-  public Set<String> search(ClusterSearch cluster) {
+  /** The regions whose records may be missing, and the members that were silent. */
+  public record Missed(Set<String> regions, Set<String> members) {}
+
+  public Missed search(ClusterSearch cluster) {
     var unanswered = new TreeSet<String>();
     var silent = new TreeSet<String>();
     for (String event : LaterRecords.EVENTS) {
       List<Key> keys = List.of(new Key(Key.Kind.EVENT, event));
-      for (var after = Optional.of(Place.before(records.sinceMs())); after.isPresent(); ) {
+      for (var after = Optional.of(Place.before(records.sinceMs(event))); after.isPresent(); ) {
         var search = new Search(keys, after.get(), Long.MAX_VALUE, PAGE_RECORDS);
         ClusterSearch.Answer answer = cluster.search(search, Set.copyOf(silent)).join();
         answer.found().lines().lines().forEach(records::add);
@@ -40,7 +42,7 @@ public record AuditSources(LaterRecords records) {
         after = answer.found().through();
       }
     }
-    return unanswered;
+    return new Missed(unanswered, silent);
   }
 
   /**

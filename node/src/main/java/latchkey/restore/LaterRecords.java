@@ -32,28 +32,41 @@ public final class LaterRecords {
       boolean isWhole) {}
 
   /** The events that say what was saved. */
-  public static final Set<String> EVENTS = Set.of("change", "edit", "enrol", "mark");
+  public static final Set<String> EVENTS = Set.of("change", "edit", "enrol", "local_lock", "mark");
 
   private static final TypeReference<Map<String, String>> FIELDS = new TypeReference<>() {};
 
   private final Basis basis;
   private final long sinceMs;
+  private final long marksSinceMs;
+  final UnsavedMarks unsaved = new UnsavedMarks();
   private final Map<Long, NavigableMap<Place, Map<String, String>>> byIndex = new TreeMap<>();
   private final Map<String, NavigableMap<Place, Map<String, String>>> editsByRequest =
       new HashMap<>();
+
+  public LaterRecords(Basis basis, long sinceMs) {
+    this(basis, sinceMs, sinceMs);
+  }
 
   /**
    * @param sinceMs an {@code edit} is written before its change has an index, so those from this
    *     time on are kept until it is known whether they matter. So is one of any time that was
    *     planned on all that the basis has
+   * @param marksSinceMs no later than that. A local lock waits to be saved for as long as a cut
+   *     lasts
    */
-  public LaterRecords(Basis basis, long sinceMs) {
+  public LaterRecords(Basis basis, long sinceMs, long marksSinceMs) {
+    this.marksSinceMs = marksSinceMs;
     this.basis = basis;
     this.sinceMs = sinceMs;
   }
 
-  public long sinceMs() {
+  long sinceMs() {
     return sinceMs;
+  }
+
+  long sinceMs(String event) {
+    return event.equals("mark") || event.equals("local_lock") ? marksSinceMs : sinceMs;
   }
 
   /** Takes one line of an audit file, and says whether it is a record. */
@@ -63,6 +76,9 @@ public final class LaterRecords {
       return record != null;
     }
     try {
+      if (isAboutMarks(record) && record.timeMs() >= sinceMs(record.field("event"))) {
+        unsaved.add(record.place(), JsonMapper.shared().readValue(line, FIELDS));
+      }
       if (record.field("event").equals("edit")) {
         if (record.timeMs() >= sinceMs || basis.lacks(number(record.field("basis")) + 1)) {
           Map<String, String> fields = JsonMapper.shared().readValue(line, FIELDS);
@@ -79,6 +95,15 @@ public final class LaterRecords {
     } catch (JacksonException _) {
       return false;
     }
+  }
+
+  private boolean isAboutMarks(Stored record) {
+    return switch (record.field("event")) {
+      case "mark" -> record.timeMs() >= sinceMs || !record.field("local_lock").isEmpty();
+      case "change" -> !record.field("marks").isEmpty();
+      case "local_lock" -> true;
+      default -> false;
+    };
   }
 
   /** That of the newest change which these or the basis have. */
@@ -159,7 +184,7 @@ public final class LaterRecords {
   }
 
   /** A retry may come under another sign-in of the same principal, which ends a sign-in's id. */
-  private static String requestOf(Map<String, String> record) {
+  static String requestOf(Map<String, String> record) {
     return field(record, "sign_in").replaceFirst(".*:", "") + ' ' + field(record, "request_id");
   }
 
@@ -167,7 +192,7 @@ public final class LaterRecords {
     return number(field(edit, "basis"));
   }
 
-  private static long number(String text) {
+  static long number(String text) {
     return text.matches("[0-9]{1,18}") ? Long.parseLong(text) : 0;
   }
 }

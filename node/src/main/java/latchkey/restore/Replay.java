@@ -14,12 +14,15 @@ import latchkey.api.RecordKind;
 import latchkey.directory.LockOrigins;
 import latchkey.feed.Delta;
 import latchkey.feed.Mirror;
+import latchkey.feed.View;
 import latchkey.model.Account;
+import latchkey.model.Authority;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.Grant;
 import latchkey.model.Mark;
+import latchkey.model.Need;
 import latchkey.model.Prefix;
 import latchkey.model.Refused;
 import latchkey.model.Subject;
@@ -52,29 +55,97 @@ public final class Replay {
   /** Returns how many changes the records tell of. */
   public int run(LaterRecords records) {
     List<LaterRecords.Change> changes = records.changes();
-    for (LaterRecords.Change change : changes) {
-      if (change.isFromAnEarlierEra()) {
-        notes.add(
-            "The audit log has changes that an earlier restore or override lost. What they denied is denied again.");
-      }
-      mark(change);
-      change.enrolments().forEach(enrolment -> lockIfEnrolled(field(enrolment, "user")));
-      change.edits().forEach(this::allowForSecrets);
-      List<Recorded> edits =
-          change.edits().stream().flatMap(edit -> Recorded.of(edit).stream()).toList();
-      if (change.isFromAnEarlierEra()) {
-        edits.stream().filter(this::differs).forEach(this::denyInstead);
-      } else {
-        edit(edits);
-      }
-      if (!change.isWhole()) {
-        notes.add("Some records of the change at index " + change.index() + " were not found.");
-      }
-    }
-    if (!lostAddresses.isEmpty() && Feature.CAUTIOUS_RESTORES.isOnAt(mirror.level())) {
-      mirror.step(new Delta.Lost(lostAddresses));
-    }
+    changes.forEach(this::make);
+    markInDoubt(records, Long.MAX_VALUE);
+    noteLostAddresses();
     return changes.size();
+  }
+
+  /**
+   * Saves the local locks that the records tell of, as their regions would have.
+   *
+   * @param surviving the numbers of those that a region still has
+   */
+  public void saveLocalLocks(LaterRecords records, Set<Long> surviving) {
+    var marks = new ArrayList<Mark>();
+    records
+        .unsaved
+        .localLocks()
+        .forEach(
+            (number, record) -> {
+              Subject subject = subjectOf(field(record, "subject")).orElse(null);
+              if (subject == null
+                  || surviving.contains(number)
+                  || mirror.view().marks().settledAt(number) != 0) {
+                return;
+              }
+              if (hadTheRight(record, subject)) {
+                marks.add(new Mark(Mark.Kind.LOCK, subject, number));
+                notes.add(
+                    subject.id()
+                        + " is locked, because a region that gave nothing had a local lock on it.");
+              } else {
+                notes.add(
+                    "The local lock on "
+                        + subject.id()
+                        + " is not taken, since its author has lost the right.");
+              }
+            });
+    write(marks);
+  }
+
+  /** Makes the revocations and locks that were asked for until then, with no known outcome. */
+  void markInDoubt(LaterRecords records, long untilMs) {
+    var marks = new LinkedHashSet<Mark>();
+    for (Map<String, String> record : records.unsaved.inDoubt(records.sinceMs(), untilMs)) {
+      subjectOf(field(record, "subject"))
+          .filter(it -> hadTheRight(record, it) && mirror.view().estate().mayHave(it))
+          .flatMap(it -> lastingPartOf(field(record, "kind"), it))
+          .ifPresent(marks::add);
+    }
+    for (Mark mark : marks) {
+      notes.add(
+          "%s is %s, because that was asked for and may have been saved."
+              .formatted(
+                  mark.subject().id(), mark.kind() == Mark.Kind.LOCK ? "locked" : "revoked"));
+    }
+    write(List.copyOf(marks));
+  }
+
+  /** The directory would have judged the author only after the record was written. */
+  private boolean hadTheRight(Map<String, String> record, Subject subject) {
+    String author = field(record, "sign_in").replaceFirst(".*:", "");
+    View view = mirror.view();
+    return view.estate().accounts().get(author) != null
+        && (Authority.of(view.estate(), author).meets(Need.REVOKE)
+            || (subject.kind().isCredential() && subject.principal().equals(author)));
+  }
+
+  void noteLostAddresses() {
+    if (!lostAddresses.isEmpty() && Feature.CAUTIOUS_RESTORES.isOnAt(mirror.level())) {
+      mirror.step(new Delta.Lost(List.copyOf(lostAddresses)));
+    }
+    lostAddresses.clear();
+  }
+
+  void make(LaterRecords.Change change) {
+    if (change.isFromAnEarlierEra()) {
+      notes.add(
+          "The audit log has changes that an earlier restore or override lost. What they denied is denied again.");
+    }
+    mark(change);
+    change.enrolments().forEach(enrolment -> lockIfEnrolled(field(enrolment, "user")));
+    change.edits().forEach(this::allowForSecrets);
+    List<Recorded> edits =
+        change.edits().stream().flatMap(edit -> Recorded.of(edit).stream()).toList();
+    if (change.isFromAnEarlierEra()) {
+      edits.stream().filter(this::differs).forEach(this::denyInstead);
+    } else {
+      edit(edits);
+    }
+    if (!change.isWhole()) {
+      notes.add("Some records of the change at index " + change.index() + " were not found.");
+    }
   }
 
   /** What an operator must see to. */
@@ -86,10 +157,6 @@ public final class Replay {
     return Recorded.of(edit).map(it -> it.kind().word() + ' ' + it.name()).orElse("");
   }
 
-  /**
-   * The new era ends every credential, but for keys and for the passwords that an upstream checks.
-   * So of another revocation, only the names that it retires matter.
-   */
   private void mark(LaterRecords.Change change) {
     var marks = new ArrayList<Mark>();
     for (Map<String, String> record : change.marks()) {
@@ -98,22 +165,33 @@ public final class Replay {
         continue;
       }
       String kind = field(record, "kind");
-      if (kind.equals("lock") && !subject.kind().isCredential()) {
-        if (change.isFromAnEarlierEra()) {
-          notes.add(
-              subject.id()
-                  + " is locked, because an earlier restore or override may have lost that lock.");
-        }
-        marks.add(new Mark(Mark.Kind.LOCK, subject, 0));
-      } else if (kind.equals("revoke") && subject.kind() == Subject.Kind.KEY) {
-        marks.add(Mark.revoke(subject));
-      } else if (kind.equals("revoke")) {
-        marks.add(Mark.revoke(subject.owner()));
+      Optional<Mark> lasting = lastingPartOf(kind, subject);
+      lasting.ifPresent(marks::add);
+      if (kind.equals("lock") && lasting.isPresent() && change.isFromAnEarlierEra()) {
+        notes.add(
+            subject.id()
+                + " is locked, because an earlier restore or override may have lost that lock.");
       } else if (kind.equals("unlock") && mirror.view().marks().lockOn(subject) != 0) {
         notes.add(subject.id() + " stays locked, though the audit log has an unlock.");
       }
     }
     origins.write(marks, change.index(), mirror);
+  }
+
+  /**
+   * The new era ends every credential, but for keys and for the passwords that an upstream checks.
+   * So of another revocation, only the names that it retires matter.
+   */
+  private static Optional<Mark> lastingPartOf(String kind, Subject subject) {
+    return switch (kind) {
+      case "lock" ->
+          subject.kind().isCredential()
+              ? Optional.empty()
+              : Optional.of(new Mark(Mark.Kind.LOCK, subject, 0));
+      case "revoke" ->
+          Optional.of(Mark.revoke(subject.kind() == Subject.Kind.KEY ? subject : subject.owner()));
+      default -> Optional.empty();
+    };
   }
 
   private void allowForSecrets(Map<String, String> edit) {

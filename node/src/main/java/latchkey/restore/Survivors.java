@@ -4,9 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -41,6 +43,21 @@ public record Survivors(Surroundings around) {
     var directory = new DirectoryClient(around);
     return positive(
         directory.members(), it -> directory.describe(it).thenApply(MemberStatus::term));
+  }
+
+  /** The numbers of the local locks that the witnesses which answer have. Never fails. */
+  public CompletableFuture<Set<Long>> localLocks() {
+    var numbers = new HashSet<Long>();
+    return CompletableFuture.allOf(
+            around.layout().regions().stream()
+                .map(it -> new StoreClient(around, around.layout().witnessOf(it.name())))
+                .map(
+                    it ->
+                        it.localLocks()
+                            .thenAccept(
+                                list -> list.locks().forEach(lock -> numbers.add(lock.number()))))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> numbers);
   }
 
   /** Brings the mirror up to the furthest witness that answers, notices included. Never fails. */

@@ -10,13 +10,16 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.api.ChangesRequest;
 import latchkey.api.Json;
 import latchkey.api.RecordKind;
+import latchkey.directory.AuditedDenials;
 import latchkey.directory.LockOrigins;
 import latchkey.directory.Proposal;
+import latchkey.directory.UnreadAudit;
 import latchkey.feed.Delta;
 import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
@@ -36,11 +39,14 @@ import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.restore.Basis;
 import latchkey.restore.LaterRecords;
+import latchkey.restore.LostDenials;
 import latchkey.restore.Replay;
 import latchkey.server.audit.Redaction;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** What a restore makes of the records that real changes leave in the audit log. */
@@ -48,6 +54,8 @@ class AuditReplayTest {
   private static final Layout LAYOUT =
       new Layout(Stream.of("west", "central", "east").map(it -> new Layout.Region(it, 1)).toList());
   private static final Subject ALICE = Subject.principal("alice");
+
+  private static final long SURVIVING = 1L << 52;
 
   private final Mirror lost = new Mirror();
   private final Mirror restored = new Mirror();
@@ -86,6 +94,67 @@ class AuditReplayTest {
         .containsExactly(Subject.device("core-2"));
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void eachKindOfRecordIsAddedChangedAndRemovedAgain(RecordKind kind) {
+    View backup = lost.view();
+    for (String change :
+        List.of(put(kind, 1), put(kind, 2), "{'remove': {'%s': ['n']}}".formatted(kind.plural()))) {
+      apply(change);
+      restored.jumpTo(backup);
+      assertThat(replay()).noneMatch(it -> it.contains("could not be made"));
+
+      assertThat(
+              new Differences(
+                      lost.view().estate(),
+                      restored.view().estate(),
+                      it -> it == kind ? Set.of("n") : Set.of())
+                  .diff(List.of(), List.of())
+                  .entries())
+          .as(change)
+          .allMatch(it -> it.fields().equals(List.of("secret")));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void andAfterAnOverrideItsLostChangeAllowsNothing(RecordKind kind) {
+    apply(put(kind, 1));
+    apply(
+        switch (kind) {
+          case PLATFORM ->
+              "{'devices': [{'name': 'd', 'address': '198.51.100.9', 'platform': 'n', 'region': 'west', 'secret': 's'}]}";
+          case UPSTREAM ->
+              "{'devices': [{'name': 'd', 'address': '198.51.100.9', 'platform': 'ios', 'region': 'west', 'secret': 's', 'upstream': 'n'}]}";
+          case ROLE ->
+              "{'grants': [{'name': 'g', 'role': 'n', 'principal_groups': ['noc'], 'device_groups': ['*']}]}";
+          case PRINCIPAL, DEVICE, GRANT -> longRole();
+        });
+    restored.jumpTo(lost.view());
+    long basis = lost.index();
+    apply(put(kind, 2));
+    beginAnEra();
+
+    assertThat(lostSince(basis)).anyMatch(it -> !it.marks().isEmpty() || !it.grants().isEmpty());
+  }
+
+  private static String put(RecordKind kind, int version) {
+    String fields =
+        switch (kind) {
+          case PRINCIPAL -> "'kind': 'engineer', 'groups': ['g$']";
+          case DEVICE ->
+              "'address': '198.51.100.1', 'platform': 'ios', 'region': 'west', 'secret': 's', 'groups': ['g$']";
+          case ROLE -> "'privilege': $, 'rules': []";
+          case GRANT ->
+              "'role': 'viewer', 'principal_groups': ['noc'], 'all_device_groups': ['core']"
+                  + (version == 1 ? ", 'device_groups': ['leeds']" : "");
+          case PLATFORM -> "'like': 'ios', 'lowest_privilege': $";
+          case UPSTREAM -> "'servers': ['198.51.100.10$'], 'secret': 's'";
+        };
+    return "{'%s': [{'name': 'n', %s}]}"
+        .formatted(kind.plural(), fields.replace("$", "" + version));
+  }
+
   @Test
   void aRenameLeavesNoReplacedSecretUnlocked() {
     apply(
@@ -108,6 +177,79 @@ class AuditReplayTest {
         .containsExactly("principal:alice stays locked, though the audit log has an unlock.");
     assertThat(restored.view().marks().lockOn(ALICE)).isPositive();
     assertThat(restored.view().marks().isRevokedForGood(Sample.KEY.subject())).isTrue();
+  }
+
+  @Test
+  void soIsALockThatWasOnlyAskedForUnlessItWasRefusedOrItsAuthorLacksTheRight() {
+    String admin = addAnAdmin();
+    ask(ALICE, admin, "unanswered");
+    ask(Subject.device("core-1"), admin, "refused");
+    record(
+        "change", "outcome", "conflict", "sign_in", admin, "request_id", "refused", "marks", "1");
+    ask(Subject.principal("backup"), admin, "in-the-backup");
+    record(
+        "change",
+        "outcome",
+        "ok",
+        "sign_in",
+        admin,
+        "request_id",
+        "in-the-backup",
+        "marks",
+        "1",
+        "index",
+        "2");
+    ask(Subject.principal("boss"), "sign_in:1:alice", "forbidden");
+
+    assertThat(replay()).singleElement().asString().contains("principal:alice is locked");
+    assertThat(locked()).containsExactly(ALICE);
+  }
+
+  @Test
+  void soIsALocalLockThatNoRegionHasAndNobodyLifted() {
+    String admin = addAnAdmin();
+    long lostLock = SURVIVING + 1;
+    String lifted = Long.toString(SURVIVING + 2);
+    record("local_lock", "subject", ALICE.id(), "sign_in", admin, "local_lock", "" + lostLock);
+    record(
+        "local_lock", "subject", "device:core-1", "sign_in", admin, "local_lock", "" + SURVIVING);
+    record("local_lock", "subject", "principal:backup", "sign_in", admin, "local_lock", lifted);
+    record(
+        "mark",
+        "kind",
+        "revoke",
+        "subject",
+        "principal:backup",
+        "index",
+        "2",
+        "local_lock",
+        lifted);
+
+    replay();
+
+    assertThat(locked()).containsExactly(ALICE);
+    assertThat(restored.view().marks().settledAt(lostLock)).isPositive();
+  }
+
+  private String addAnAdmin() {
+    var boss = new Principal("boss", Principal.Kind.JOB, List.of(), true);
+    restored.step(new Delta.Edited(List.of(new Edit.PutPrincipal(boss))));
+    return "sign_in:1:boss";
+  }
+
+  private void ask(Subject locked, String signIn, String request) {
+    record(
+        "mark",
+        "outcome",
+        "asked",
+        "kind",
+        "lock",
+        "subject",
+        locked.id(),
+        "sign_in",
+        signIn,
+        "request_id",
+        request);
   }
 
   @Test
@@ -214,6 +356,37 @@ class AuditReplayTest {
 
     assertThat(locked()).containsExactly(ALICE);
     assertThat(restored.view().estate().accounts().get("alice")).isNotNull();
+  }
+
+  @Test
+  void aRunningDirectoryIsToldWhatTheLostChangesDenied() {
+    long basis = lost.index();
+    apply("{'remove': {'principals': ['alice'], 'grants': ['noc-views']}}");
+    record("mark", "kind", "lock", "subject", "device:core-1", "index", "99");
+    beginAnEra();
+    record(
+        "mark",
+        "kind",
+        "lock",
+        "subject",
+        "principal:backup",
+        "index",
+        "" + (restored.index() + 1));
+
+    List<AuditedDenials> told = lostSince(basis);
+
+    assertThat(told).flatMap(AuditedDenials::grants).containsExactly("noc-views");
+    assertThat(told)
+        .flatMap(AuditedDenials::marks)
+        .map(Mark::subject)
+        .containsExactly(ALICE, Subject.device("core-1"));
+  }
+
+  private List<AuditedDenials> lostSince(long basis) {
+    var records = new LaterRecords(new Basis(restored.view()), 0);
+    lines.forEach(records::add);
+    var planner = new RecordedEdits(Sample.KEYRING, LAYOUT, "stand-in");
+    return LostDenials.in(records, new UnreadAudit.Period(basis, 0, 0), restored.view(), planner);
   }
 
   @Test
@@ -340,11 +513,12 @@ class AuditReplayTest {
   }
 
   private List<String> replay(long sinceMs) {
-    var records = new LaterRecords(new Basis(restored.view()), sinceMs);
+    var records = new LaterRecords(new Basis(restored.view()), sinceMs, sinceMs);
     assertThat(lines).allMatch(records::add);
     var replay =
         new Replay(restored, origins, new RecordedEdits(Sample.KEYRING, LAYOUT, "stand-in"));
     replay.run(records);
+    replay.saveLocalLocks(records, Set.of(SURVIVING));
     return replay.notes();
   }
 }

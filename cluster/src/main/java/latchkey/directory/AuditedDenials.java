@@ -1,0 +1,22 @@
+package latchkey.directory;
+
+import java.util.List;
+import latchkey.model.Mark;
+import latchkey.model.Prefix;
+
+/**
+ * What a change denied that an override has lost, as a server has read it in the audit log.
+ *
+ * @param index that of the lost change, or 0 for marks that were only asked for
+ * @param origin what its locks stand for. See {@link LockOrigins}
+ * @param grants those to be removed
+ * @param addresses those of boxes whose records were lost
+ */
+public record AuditedDenials(
+    long index, long origin, List<Mark> marks, List<String> grants, List<Prefix> addresses) {
+  public AuditedDenials {
+    if (!marks.stream().allMatch(mark -> mark.kind().revokes())) {
+      throw new IllegalArgumentException("the audit log can only deny");
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package latchkey.directory;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import latchkey.feed.Delta;
+import latchkey.feed.Mirror;
+import latchkey.model.Digest;
+import latchkey.model.Edit;
+import latchkey.model.Mark;
+import latchkey.model.Marks;
+import latchkey.model.Names;
+import latchkey.wire.Codec;
+import latchkey.wire.Feature;
+import latchkey.wire.FrozenPart;
+
+/**
+ * The part of the audit log that may tell of changes which an override has lost, and which no
+ * witness has. It is kept until a server has read all of it.
+ */
+public final class UnreadAudit {
+  /**
+   * @param basis no change up to this index was lost
+   * @param sinceMs no later change was saved before this time
+   * @param untilMs when the newest override took effect
+   */
+  public record Period(long basis, long sinceMs, long untilMs) {}
+
+  private record Stored(Optional<Period> period, long[] taken) {}
+
+  private static final Codec<Stored> STORED = Codec.of(Stored.class);
+
+  private Optional<Period> period = Optional.empty();
+
+  /** Each denial is taken once, so that a second reading undoes no admin's unlock. */
+  private final Set<Long> taken = new TreeSet<>();
+
+  Optional<Period> period() {
+    return period;
+  }
+
+  void add(Period lost) {
+    Period first = period.orElse(lost);
+    period = Optional.of(new Period(first.basis(), first.sinceMs(), lost.untilMs()));
+  }
+
+  /** Unless an override has come after this time. */
+  void endUpTo(long timeMs) {
+    if (period.filter(it -> it.untilMs() <= timeMs).isPresent()) {
+      period = Optional.empty();
+      taken.clear();
+    }
+  }
+
+  /** Gives one line for each removal and mark, in words for an operator. */
+  List<String> take(AuditedDenials lost, Mirror mirror, LockOrigins origins) {
+    var lines = new ArrayList<String>();
+    if (period.isEmpty()) {
+      return lines;
+    }
+    for (String grant : lost.grants()) {
+      var removal = new Edit.RemoveGrant(grant);
+      String line = "remove grant:" + grant;
+      if (isNew(lost, line) && mirror.view().estate().differs(removal)) {
+        mirror.step(new Delta.Edited(List.of(removal)));
+        lines.add(line);
+      }
+    }
+    Marks own = mirror.view().marks();
+    var marks = new ArrayList<Mark>();
+    for (Mark mark : lost.marks()) {
+      String line = Names.fold(mark.kind().name()) + ' ' + mark.subject().id();
+      if (isNew(lost, line)
+          && !own.isRevokedForGood(mark.subject())
+          && (mark.kind() != Mark.Kind.LOCK
+              || !origins.isAmong(own, new Marks.Lock(mark.subject(), lost.origin())))) {
+        marks.add(mark);
+        lines.add(line);
+      }
+    }
+    origins.write(marks, lost.origin(), mirror);
+    if (!lost.addresses().isEmpty() && isNew(lost, lost.addresses().toString())) {
+      mirror.step(new Delta.Lost(lost.addresses()));
+    }
+    return lines;
+  }
+
+  private boolean isNew(AuditedDenials lost, String step) {
+    return taken.add(Digest.of(lost.index() + " " + step).high());
+  }
+
+  FrozenPart freeze() {
+    var stored = new Stored(period, taken.stream().mapToLong(Long::longValue).toArray());
+    return FrozenPart.of(STORED, List.of(stored)).onlyWith(Feature.AUDITED_OVERRIDES);
+  }
+
+  void restore(DataInputStream in, int level) throws IOException {
+    endUpTo(Long.MAX_VALUE);
+    if (Feature.AUDITED_OVERRIDES.isOnAt(level)) {
+      Stored stored = STORED.readAll(in).getFirst();
+      period = stored.period();
+      for (long step : stored.taken()) {
+        taken.add(step);
+      }
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package latchkey.restore;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.stream.Gatherers;
+import latchkey.directory.AuditedDenials;
+import latchkey.directory.LockOrigins;
+import latchkey.directory.UnreadAudit;
+import latchkey.feed.Delta;
+import latchkey.feed.Mirror;
+import latchkey.feed.View;
+import latchkey.model.Edit;
+import latchkey.model.Mark;
+import latchkey.model.Prefix;
+import latchkey.server.api.RecordedEdits;
+
+/** What a {@link Replay} on a copy of the running directory denies, for that directory to take. */
+public final class LostDenials implements Mirror.Listener {
+  private final List<AuditedDenials> all = new ArrayList<>();
+  private final List<Delta> steps = new ArrayList<>();
+
+  private LostDenials() {}
+
+  public static List<AuditedDenials> in(
+      LaterRecords records, UnreadAudit.Period period, View view, RecordedEdits planner) {
+    var found = new LostDenials();
+    var copy = new Mirror();
+    copy.jumpTo(view);
+    copy.listen(found);
+    var replay = new Replay(copy, new LockOrigins(), planner);
+    for (LaterRecords.Change change : records.changes()) {
+      if (change.isFromAnEarlierEra() && change.index() > period.basis()) {
+        replay.make(change);
+        replay.noteLostAddresses();
+        found.endChange(
+            change.index(), change.marks().isEmpty() ? LockOrigins.AN_EDIT : change.index());
+      }
+    }
+    replay.markInDoubt(records, period.untilMs());
+    found.endChange(0, LockOrigins.AN_EDIT);
+    return found.all;
+  }
+
+  @Override
+  public void stepped(View view, byte[] delta) {
+    steps.add(Delta.CODEC.decode(delta));
+  }
+
+  @Override
+  public void jumped(View view) {}
+
+  private void endChange(long index, long origin) {
+    var marks = new LinkedHashSet<Mark>();
+    var grants = new ArrayList<String>();
+    var addresses = new ArrayList<Prefix>();
+    for (Delta step : steps) {
+      switch (step) {
+        case Delta.Marked it -> marks.addAll(it.marks());
+        case Delta.Lost it -> addresses.addAll(it.addresses());
+        case Delta.Edited it ->
+            it.edits().forEach(edit -> grants.add(((Edit.RemoveGrant) edit).name()));
+        default -> throw new IllegalStateException("a lost change can only deny");
+      }
+    }
+    steps.clear();
+    if (!grants.isEmpty()) {
+      all.add(new AuditedDenials(index, origin, List.of(), grants, List.of()));
+    }
+    marks.stream()
+        .gather(Gatherers.windowFixed(Mark.MAX_PER_CHANGE))
+        .forEach(some -> all.add(new AuditedDenials(index, origin, some, List.of(), List.of())));
+    addresses.stream()
+        .gather(Gatherers.windowFixed(Mark.MAX_PER_CHANGE))
+        .forEach(some -> all.add(new AuditedDenials(index, origin, List.of(), List.of(), some)));
+  }
+}
