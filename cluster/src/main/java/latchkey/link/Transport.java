@@ -2,8 +2,10 @@ package latchkey.link;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -14,12 +16,20 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 
 /** Netty's sockets on this machine: epoll where it is available, and NIO elsewhere. */
 public final class Transport {
   /** Dials, accepts and carries the bulk lane, so that none of these delays a process's loop. */
   static final EventLoop BACKGROUND = newEventLoop("link-background");
+
+  /**
+   * How long a loop runs tasks before it looks at its sockets and timers again. At Netty's own
+   * second, a stream of requests would keep a lease or a heartbeat unread for that long.
+   */
+  private static final long TASKS_MS = 5;
 
   private static volatile BiConsumer<String, Channel> tap = (_, _) -> {};
 
@@ -50,8 +60,13 @@ public final class Transport {
   }
 
   static EventLoop newEventLoop(String name) {
-    return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name, true), ioHandlers())
-        .next();
+    return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(name, true), ioHandlers()) {
+      @Override
+      protected IoEventLoop newChild(Executor executor, IoHandlerFactory io, Object... unused) {
+        return new SingleThreadIoEventLoop(
+            this, executor, io, Integer.MAX_VALUE, RejectedExecutionHandlers.reject(), TASKS_MS);
+      }
+    }.next();
   }
 
   /** Hands a quiet connection to another thread, and goes on there unless it has closed. */
