@@ -127,13 +127,15 @@ public final class Follower {
       around.loop().schedule(RETRY_MS, this::poll);
       return;
     }
+    long askedAtMs = around.loop().monotonicMs();
     witness
         .poll(this::attempt)
         .thenCompose(renewal -> take(renewal).thenApply(_ -> renewal))
         .whenComplete(
             (renewal, failure) -> {
               if (failure != null) {
-                around.loop().schedule(RETRY_MS, this::poll);
+                long tookMs = around.loop().monotonicMs() - askedAtMs;
+                around.loop().schedule(Math.max(0, RETRY_MS - tookMs), this::poll);
                 return;
               }
               if (mirror.isContradictedBy(renewal.news())) {

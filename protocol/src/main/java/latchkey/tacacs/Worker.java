@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import latchkey.linux.Linux;
 import latchkey.linux.Poller;
 import latchkey.linux.PollingThread;
@@ -44,6 +45,7 @@ final class Worker {
   final Clients clients;
   final Admission.Tally admission;
   final Holdings<DeviceSocket> holdings;
+  private final HeadStart headStart;
   private final List<Door> doors;
   private final PollingThread thread;
   private long sampleAtMs = monotonicMs();
@@ -66,6 +68,7 @@ final class Worker {
     this.doors = listening.stream().map(Door::new).toList();
     this.clients = clients;
     this.deadlines = new Deadlines(clients::pauses, clients::hasALease);
+    this.headStart = new HeadStart(clients::pauses, clients::hasALease);
     this.admission = admission;
     this.holdings = new Holdings<>(maxHeldBytes);
     doors.forEach(door -> door.watch(true));
@@ -89,6 +92,10 @@ final class Worker {
   private void turn() {
     long startMs = monotonicMs();
     long sleepMs = Math.min(deadlines.settle(startMs), startMs + SWEEP_MS) - startMs;
+    if (headStart.isRunning()) {
+      LockSupport.parkNanos(MILLISECONDS.toNanos(1));
+      return;
+    }
     if (poller.pollDescriptors(MILLISECONDS.toMicros(sleepMs))) {
       // Or each door, with all who wait at it, would count as one among thousands of busy sockets.
       doors.forEach(Door::ready);
