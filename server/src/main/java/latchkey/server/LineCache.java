@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import latchkey.feed.View;
+import latchkey.feed.Knowledge;
 import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Line;
@@ -181,12 +181,16 @@ final class LineCache {
     return entry == null ? dead.get(line) : markOn(entry);
   }
 
-  /** A view that is older than the shard's may have a lock that was lifted. */
+  /** A view that is behind the shard, a notice or the sign-in may have a lock that was lifted. */
   private @Nullable Refusal markOn(Entry entry) {
     Minted login = entry.login;
-    View view = core.view();
-    return login != null && view.index() > entry.markIndex
-        ? view.marks().revocationOf(login)
+    Knowledge known = core.knowledge();
+    long index = known.view().index();
+    return login != null
+            && known.isWhole()
+            && index > Math.max(entry.markIndex, entry.known)
+            && index >= login.signIn().epoch()
+        ? known.view().marks().revocationOf(login)
         : null;
   }
 

@@ -2,9 +2,11 @@ package latchkey.simulation;
 
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Population.BOB;
 import static latchkey.simulation.world.Population.MONITOR;
 import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Population.SWITCH;
 import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +26,7 @@ import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A region that is behind denies no good command (P10, P11). */
@@ -59,6 +62,26 @@ class CatchUpTest {
     WEST.others().forEach(far -> world.network().setExtraDelay(far.number(), WEST.number(), 300));
 
     assertThat(outcomesOf(world, 60, 250, () -> shell.runAt(west.server(), "show version")))
+        .containsOnly(PERMITTED);
+  }
+
+  /** The view passes through the lock on its way to the unlock. */
+  @KnownIssue
+  @Test
+  void aLockThatCameAndWentInTheCutEndsNoLaterShell() {
+    var world = World.threeRegions(1);
+    Client west = world.region(WEST);
+    Client east = world.region(EAST);
+    world.cutOff(WEST);
+    long lock = east.lock(Subject.principal(MONITOR));
+    for (int edit = 0; edit < 8; edit++) {
+      ImagesTest.saveABulkyEdit(world, EAST, edit);
+    }
+    assertThat(east.unlock(Subject.principal(MONITOR), lock)).isEqualTo(SAVED);
+    Shell shell = west.logIn(east.signIn(MONITOR), SWITCH);
+    world.heal();
+
+    assertThat(outcomesOf(world, 1000, 10, () -> shell.runAt(west.server(), "show version")))
         .containsOnly(PERMITTED);
   }
 
