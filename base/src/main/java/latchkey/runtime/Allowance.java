@@ -6,13 +6,14 @@ import static latchkey.runtime.Capacity.moved;
 import java.util.function.LongSupplier;
 
 /**
- * The rate at which new work may start. It is a share of the room that the {@link Capacity} leaves,
- * the smaller the later older work is. For one thread at a time.
+ * The rate at which new work may start. Within the {@link Leeway} it is all that is asked for.
+ * Beyond, it is a share of the room that the {@link Capacity} leaves, the smaller the later older
+ * work is. For one thread at a time.
  *
  * <p>journal/holding-back-new-work.md compares this law with others.
  */
 final class Allowance {
-  /** Limits begin here, and hold the backlog here. A busy machine that keeps up stays under it. */
+  /** The capacity is measured from here on, and limits hold the backlog here. */
   private static final long OVERLOADED_MS = 250;
 
   /** A long flood is held here instead, since a longer queue would only slow the recovery. */
@@ -24,20 +25,17 @@ final class Allowance {
   /** From here on only the least rate is allowed. */
   private static final long VERY_LATE_MS = 550;
 
+  /** Within the leeway, those that have waited are let in over a while and not in one burst. */
+  private static final double LEEWAY_TIMES_DEMAND = 1.5;
+
   /**
-   * While the demand fits the capacity, a backlog is likely to pass, and may be this many times as
-   * long. At one and a half times the capacity it may not.
+   * The leeway is not for a flood. A new server's first estimate is a third of what it admits,
+   * since it knows nothing of the shells that are open already.
    */
-  private static final double LENIENCE = 1.6;
+  private static final double LEEWAY_TIMES_CAPACITY = 3;
 
   /** A backlog that new work cannot correct is often a stall, and says less of the capacity. */
   private static final double WEIGHT_IF_VERY_LATE = 0.3;
-
-  /** Half of the 2 s that a command is promised. */
-  private static final long NO_BORROWING_MS = 1000;
-
-  /** The first estimates of the capacity are low by about this much. */
-  private static final double BORROWERS_TIMES_CAPACITY = 1.5;
 
   /** One that comes back as soon as the rate has risen is no stall. */
   private static final long RELAPSE_WITHIN_MS = 5000;
@@ -65,7 +63,7 @@ final class Allowance {
   private final double leastPerS;
   private final Capacity capacity;
   private final UsualRate usual = new UsualRate();
-  private Takeover takeover = new Takeover();
+  private final Leeway leeway;
   private double perS = UNLIMITED_PER_S;
   private double demandPerS;
   private double credit;
@@ -82,7 +80,8 @@ final class Allowance {
   private long taken;
   private boolean heldBack;
 
-  Allowance(LongSupplier backlogMs, double leastPerS, long nowMs) {
+  Allowance(LongSupplier backlogMs, Leeway leeway, double leastPerS, long nowMs) {
+    this.leeway = leeway;
     this.backlogMs = backlogMs;
     this.leastPerS = leastPerS;
     capacity = new Capacity(leastPerS);
@@ -111,33 +110,6 @@ final class Allowance {
     }
     taken++;
     return true;
-  }
-
-  /**
-   * Lets one more start on credit that is yet to come, if demand of this rate would fit and older
-   * work is not too late. If so, it is counted.
-   */
-  boolean borrow(double forDemandPerS, long nowMs) {
-    if (take(nowMs)) {
-      return true;
-    }
-    if (lastBacklogMs >= NO_BORROWING_MS
-        || forDemandPerS > BORROWERS_TIMES_CAPACITY * capacity.perS()) {
-      return false;
-    }
-    credit = Math.max(credit - 1, -perS);
-    taken++;
-    return true;
-  }
-
-  /** Grows from this rate, unless older work is late. */
-  void startAt(double firstPerS, long nowMs) {
-    perS = firstPerS;
-    takeover = new Takeover();
-    capacity.guess(firstPerS / 2); // With no backlog, the share is about two.
-    steppedAtMs = nowMs;
-    lastBacklogMs = 0;
-    taken = 0;
   }
 
   boolean isLimiting() {
@@ -173,11 +145,11 @@ final class Allowance {
     earlierBacklogMs = moved(earlierBacklogMs, (double) lastBacklogMs, elapsedMs / TREND_OVER_MS);
     lastBacklogMs = backlogMs.getAsLong();
     estimate(elapsedMs);
-    double usualPerS =
-        Math.max(usual.roomPerS(demandPerS, capacity.confidence()), takeover.roomPerS(demandPerS));
-    double share = share(Math.max(capacity.perS(), usualPerS));
+    leeway.step(elapsedMs);
+    double share = share();
     double measuredPerS = Math.min(share * capacity.roomPerS(), capacity.ceilingPerS());
-    perS = Math.max(leastPerS, Math.max(measuredPerS, share * usualPerS));
+    double usualPerS = share * usual.roomPerS(demandPerS, capacity.confidence());
+    perS = Math.max(Math.max(leastPerS, leewayPerS()), Math.max(measuredPerS, usualPerS));
 
     steppedAtMs = nowMs;
     offered = 0;
@@ -191,15 +163,22 @@ final class Allowance {
     long seenMs = Math.min(elapsedMs, LONGEST_SEEN_MS);
     boolean prompt = lastBacklogMs < (capacity.confidence() > 0 ? FULL_MS : OVERLOADED_MS);
     usual.note(taken * 1000.0 / elapsedMs, elapsedMs, prompt, heldBack);
-    takeover.note(taken, heldBack ? seenMs : elapsedMs, prompt, heldBack);
     if (prompt) {
       capacity.notePrompt(heldBack ? seenMs : elapsedMs, heldBack);
       return;
     }
     boolean mayBeAStall = lastBacklogMs >= VERY_LATE_MS && !isRelapse(steppedAtMs + elapsedMs);
-    capacity.noteFull(
-        seenMs * (mayBeAStall ? WEIGHT_IF_VERY_LATE : 1),
-        Math.max(0, lastBacklogMs - earlierBacklogMs) / TREND_OVER_MS);
+    capacity.noteFull(seenMs * (mayBeAStall ? WEIGHT_IF_VERY_LATE : 1), backlogGain());
+  }
+
+  private double backlogGain() {
+    return Math.max(0, lastBacklogMs - earlierBacklogMs) / TREND_OVER_MS;
+  }
+
+  private double leewayPerS() {
+    return leeway.covers(lastBacklogMs, backlogGain(), demandPerS)
+        ? Math.min(LEEWAY_TIMES_DEMAND * demandPerS, LEEWAY_TIMES_CAPACITY * capacity.perS())
+        : 0;
   }
 
   /** Notes that the backlog is very late now, and says whether an earlier one has just been. */
@@ -211,11 +190,10 @@ final class Allowance {
   }
 
   /** More than the whole while the backlog is shorter than wanted, and then less. */
-  private double share(double fitsPerS) {
+  private double share() {
     double wantedMs = moved(OVERLOADED_MS, FLOODED_MS, flood());
-    double surplus = Math.clamp(2 * (demandPerS / (1 + fitsPerS) - 1), 0, 1);
     double fallMs = Math.max(0, earlierBacklogMs - lastBacklogMs) * FORESIGHT_MS / TREND_OVER_MS;
-    double lateMs = Math.max(0, lastBacklogMs - fallMs) / moved(LENIENCE, 1, surplus);
+    double lateMs = Math.max(0, lastBacklogMs - fallMs);
     return Math.max(0, VERY_LATE_MS - lateMs) / (VERY_LATE_MS - wantedMs);
   }
 

@@ -42,13 +42,6 @@ final class Capacity {
     this.leastPerS = leastPerS;
   }
 
-  /** Forgets all, and takes the process to have been carrying this rate. */
-  void guess(double guessedPerS) {
-    perS = guessedPerS;
-    openPerS = guessedPerS;
-    evidenceMs = 0;
-  }
-
   void noteStarted(long sessions, long inMs) {
     recentPerS = sessions * 1000.0 / inMs;
     openPerS = moved(openPerS, recentPerS, inMs / TAIL_MS);

@@ -46,14 +46,13 @@ public final class Throttle {
   private static final long GRACE_MS = 3000;
 
   private static final long TICK_MS = 10;
-  private static final int FIRST_RATE_TIMES_LEAST = 10;
   private static final CompletableFuture<Boolean> AT_ONCE = completedFuture(true);
 
   private final Loop loop;
   private final Limits limits;
+  private final Leeway leeway;
   private final Allowance allowance;
   private final FairQueue<CompletableFuture<Boolean>> queue = new FairQueue<>();
-  private final Hog hog = new Hog();
   private int inside;
   private boolean ticking;
   private boolean serving;
@@ -65,9 +64,14 @@ public final class Throttle {
 
   /** {@code backlogMs} says how late the older work is, as a {@link Backlog} does. */
   public Throttle(Loop loop, Limits limits, LongSupplier backlogMs) {
+    this(loop, limits, backlogMs, Leeway.USUAL_MS);
+  }
+
+  Throttle(Loop loop, Limits limits, LongSupplier backlogMs, long leewayMs) {
     this.loop = loop;
     this.limits = limits;
-    allowance = new Allowance(backlogMs, limits.leastPerS(), loop.monotonicMs());
+    leeway = new Leeway(leewayMs);
+    allowance = new Allowance(backlogMs, leeway, limits.leastPerS(), loop.monotonicMs());
   }
 
   /** Completes with true when the work may start, or with false if it is refused. */
@@ -77,8 +81,7 @@ public final class Throttle {
     synchronized (this) {
       long nowMs = loop.monotonicMs();
       allowance.offer();
-      hog.note(sender, nowMs);
-      if ((queue.isEmpty() && start(nowMs)) || startAtAHogsCost(sender, nowMs)) {
+      if (queue.isEmpty() && start(nowMs)) {
         if (allowance.isLimiting()) {
           queue.served(sender, nowMs);
         }
@@ -101,12 +104,6 @@ public final class Throttle {
     return turn;
   }
 
-  /** Limits the rate from now on, until it has been seen that there is room for more. */
-  public synchronized void startSlowly() {
-    allowance.startAt(FIRST_RATE_TIMES_LEAST * limits.leastPerS(), loop.monotonicMs());
-    refusedAtMs = Long.MIN_VALUE / 2;
-  }
-
   /** Work that entered has ended. */
   public void leave() {
     synchronized (this) {
@@ -123,16 +120,6 @@ public final class Throttle {
     return true;
   }
 
-  /**
-   * The rate swings while it settles, and would fall below what the other senders ask for. They are
-   * spared that while they alone would fit. See journal/one-job-sends-half.md.
-   */
-  private boolean startAtAHogsCost(String sender, long nowMs) {
-    return limits.atOnce() == Limits.ANY_NUMBER
-        && hog.isOtherThan(sender)
-        && allowance.borrow(hog.othersPerS(), nowMs);
-  }
-
   private void noteRefusal(long nowMs) {
     boolean mostGetIn = 2 * queue.size() < allowance.demandPerS() * limits.patienceMs() / 1000;
     if (!mostGetIn) {
@@ -141,6 +128,7 @@ public final class Throttle {
       graceEndsAtMs = nowMs + GRACE_MS;
     }
     refusedAtMs = nowMs;
+    leeway.noteRefusal();
   }
 
   private boolean isLasting(long nowMs) {

@@ -10,6 +10,7 @@ import latchkey.link.Identity;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.runtime.Backlog;
+import latchkey.runtime.HogsFirst;
 import latchkey.runtime.Loop;
 import latchkey.runtime.Throttle;
 import latchkey.store.tables.Holdings;
@@ -37,7 +38,7 @@ public final class MintGate {
   private final StoreState state;
   private final long room;
   private final String region;
-  private final Throttle fromOtherRegions;
+  private final HogsFirst fromOtherRegions;
   private final LongSupplier regionBacklogMs;
   private final StallPasses passes = new StallPasses();
   private final Backlog backlog = new Backlog();
@@ -50,7 +51,7 @@ public final class MintGate {
     this.loop = loop;
     this.region = region;
     this.regionBacklogMs = regionBacklogMs;
-    fromOtherRegions = new Throttle(loop, FROM_OTHER_REGIONS, regionBacklogMs);
+    fromOtherRegions = new HogsFirst(loop, FROM_OTHER_REGIONS, regionBacklogMs);
   }
 
   /** A region's own servers hear how late it is, and have already held back their mints. */

@@ -180,7 +180,6 @@ public final class ServerNode {
       broker.whenItKnowsItsDevices().join();
       node.own(DevicePorts.open(devicePorts(), broker, requests));
     }
-    broker.pressure().startSlowly();
     portsOpen = true;
     if (share != null) {
       share.yieldWhile(

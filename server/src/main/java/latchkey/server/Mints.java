@@ -21,7 +21,7 @@ import latchkey.model.Refused;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.model.Token;
-import latchkey.runtime.Throttle;
+import latchkey.runtime.HogsFirst;
 import latchkey.store.Deposit;
 import latchkey.store.Issued;
 import latchkey.store.MintGate;
@@ -49,7 +49,7 @@ public final class Mints {
   private final CompletionException shed = new CompletionException(new Refused(Refusal.OVERLOADED));
 
   private final Core core;
-  private final Throttle throttle;
+  private final HogsFirst throttle;
   private final Naming naming;
   private final StandIns standIns;
 
@@ -57,7 +57,7 @@ public final class Mints {
     this.core = core;
     naming = new Naming(core);
     standIns = new StandIns(core);
-    throttle = core.pressure.regionalThrottle(MintGate.LIMITS);
+    throttle = core.pressure.mintThrottle(MintGate.LIMITS);
   }
 
   public CompletableFuture<MintedToken> mint(String credential, String device, String source) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import latchkey.runtime.HogsFirst;
 import latchkey.runtime.Loop;
 import latchkey.runtime.Throttle;
 
@@ -23,7 +24,6 @@ public final class Pressure {
   private final Loop loop;
   private final BooleanSupplier portsOpen;
   private final List<LongSupplier> backlogs = new CopyOnWriteArrayList<>();
-  private final List<Throttle> throttles = new CopyOnWriteArrayList<>();
   private volatile News news = new News(0, 0);
 
   Pressure(Loop loop, BooleanSupplier portsOpen) {
@@ -53,12 +53,21 @@ public final class Pressure {
 
   /** For work that costs only this server's CPU. */
   public Throttle throttle(Throttle.Limits limits) {
-    return added(new Throttle(loop, limits, () -> unlessStarting(ownMs() - MINTS_FIRST_MS)));
+    return new Throttle(loop, limits, () -> unlessStarting(ownMs() - MINTS_FIRST_MS));
   }
 
   /** For work that brings more work to the whole region. */
   Throttle regionalThrottle(Throttle.Limits limits) {
-    return added(new Throttle(loop, limits, () -> unlessStarting(Math.max(ownMs(), othersMs()))));
+    return new Throttle(loop, limits, this::regionalMs);
+  }
+
+  /** For mints, of which one job may send most. */
+  HogsFirst mintThrottle(Throttle.Limits limits) {
+    return new HogsFirst(loop, limits, this::regionalMs);
+  }
+
+  private long regionalMs() {
+    return unlessStarting(Math.max(ownMs(), othersMs()));
   }
 
   /** Another's backlog is never hopeless: it may be a leader's that is about to be replaced. */
@@ -66,18 +75,8 @@ public final class Pressure {
     return Math.min(regionMs(), Throttle.HOPELESS_MS - 1);
   }
 
-  /** For when the device ports open: commands get a new server's first CPU. */
-  public void startSlowly() {
-    throttles.forEach(Throttle::startSlowly);
-  }
-
   void heard(long regionMs) {
     news = new News(regionMs, loop.monotonicMs());
-  }
-
-  private Throttle added(Throttle throttle) {
-    throttles.add(throttle);
-    return throttle;
   }
 
   /** A server that is starting has no CPU to spare. */

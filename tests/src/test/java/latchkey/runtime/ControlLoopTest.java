@@ -8,7 +8,6 @@ import java.util.Random;
 import java.util.function.DoubleUnaryOperator;
 import latchkey.runtime.LoadModel.Second;
 import latchkey.runtime.LoadModel.Sessions;
-import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,15 +21,15 @@ class ControlLoopTest {
   @ParameterizedTest
   @CsvSource({"USUAL, 2", "USUAL, 5", "SHORT, 2", "SHORT, 5", "LONG, 2", "LONG, 5"})
   void aFloodIsHeldNearTheCapacityAndLeavesNoTrace(Sessions sessions, double times) {
-    var seconds = new LoadModel(SEED, sessions).run(170, during(40, 160, times, 0.5), _ -> 1);
+    var seconds = new LoadModel(SEED, sessions).run(200, during(40, 190, times, 0.5), _ -> 1);
 
     assertThat(slowestMs(seconds)).isLessThan(PROMISED_MS);
-    for (int from = 110; from < 160; from += 5) {
+    for (int from = 140; from < 190; from += 5) {
       assertThat(admittedPerS(seconds.subList(from, from + 5)) / CAPACITY_PER_S)
           .isBetween(0.7, 1.3);
     }
-    assertThat(admittedPerS(seconds.subList(40, 160)) / CAPACITY_PER_S).isGreaterThan(0.9);
-    assertThat(refused(seconds.subList(162, 170))).isZero();
+    assertThat(admittedPerS(seconds.subList(40, 190)) / CAPACITY_PER_S).isGreaterThan(0.9);
+    assertThat(refused(seconds.subList(192, 200))).isZero();
   }
 
   @Test
@@ -42,7 +41,8 @@ class ControlLoopTest {
             .run(90, atS -> first.applyAsDouble(atS) + second.applyAsDouble(atS), _ -> 1);
 
     assertThat(seconds.get(75).admitted).isLessThan(4 * CAPACITY_PER_S);
-    assertThat(slowestMs(seconds)).isLessThan(500);
+    assertThat(slowestMs(seconds)).isLessThan(1000);
+    assertThat(slowestMs(seconds.subList(75, 90))).isLessThan(500);
   }
 
   @Test
@@ -94,16 +94,12 @@ class ControlLoopTest {
   }
 
   @Test
-  void aColdServerRefusesOnlyUntilItHasCaughtUp() {
+  void aColdServerRefusesNothing() {
     var model = new LoadModel(SEED, Sessions.USUAL);
-    model.restartAt(40);
-
     var seconds = model.run(60, _ -> 0.7, atS -> atS < 40 ? 1 : Math.min(1, (atS - 38) / 7));
 
-    int lost = seconds.stream().mapToInt(second -> second.offered - second.admitted).sum();
     assertThat(slowestMs(seconds)).isGreaterThan(250);
-    assertThat(lost).isLessThan(CAPACITY_PER_S / 2);
-    assertThat(refused(seconds.subList(46, 60))).isZero();
+    assertThat(refused(seconds)).isZero();
   }
 
   /** For ten seconds the survivor has a sixth more work than it can do. */
@@ -134,7 +130,6 @@ class ControlLoopTest {
     assertThat(seconds).allMatch(second -> second.othersRefused == 0);
   }
 
-  @KnownIssue
   @Test
   void norIsAnybodyAtAServerThatThisJobDoesNotUse() {
     var model = new LoadModel(SEED, Sessions.USUAL);

@@ -64,7 +64,7 @@ final class LoadModel implements Loop {
   private final int[] serverOf = new int[PRINCIPALS];
   private final Random random;
   private final Sessions sessions;
-  private final List<Throttle> throttles;
+  private final List<HogsFirst> throttles;
   private Second[] seconds = {};
   private long nowMs;
   private long lastNumber;
@@ -80,18 +80,14 @@ final class LoadModel implements Loop {
     Arrays.setAll(serverOf, _ -> random.nextInt(2));
     throttles =
         List.of(
-            new Throttle(this, MintGate.LIMITS, () -> backlog.ms(nowMs)),
-            new Throttle(this, MintGate.LIMITS, () -> polledBacklogMs));
+            new HogsFirst(this, MintGate.LIMITS, () -> backlog.ms(nowMs)),
+            new HogsFirst(this, MintGate.LIMITS, () -> polledBacklogMs));
     every(
         POLL_MS,
         () -> {
           long reportedMs = backlog.ms(nowMs);
           schedule(POLL_MS, () -> polledBacklogMs = reportedMs);
         });
-  }
-
-  void restartAt(int second) {
-    schedule(second * 1000L, () -> throttles.forEach(Throttle::startSlowly));
   }
 
   /** From then on, every client mints at the first server. */

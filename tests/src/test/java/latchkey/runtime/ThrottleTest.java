@@ -48,18 +48,21 @@ class ThrottleTest {
     assertThat(admitted(later)).isBetween(18L, 22L);
   }
 
-  @Test
-  void aSlowStartOpensOnlyWhileOlderWorkIsPrompt() {
-    var throttle = new Throttle(loop, BY_RATE, () -> backlogMs);
-    throttle.startSlowly();
+  /** As at a new server that has its whole region's devices. */
+  @ParameterizedTest
+  @CsvSource({"0, 300", "0, 600", "10000, 300", "10000, 600"})
+  void aBacklogWithinTheLeewayRefusesNothingHoweverLongItStands(int promptForMs, long lateMs) {
+    var throttle = new Throttle(loop, MintGate.LIMITS, () -> backlogMs);
+    offer(throttle, promptForMs);
 
-    assertThat(admitted(offer(throttle, 100))).isBetween(15L, 35L);
-    backlogMs = 600;
-    offer(throttle, 2000);
-    assertThat(admitted(offer(throttle, 1000))).isBetween(18L, 22L);
-    backlogMs = 0;
-    offer(throttle, 4000);
-    assertThat(admitted(offer(throttle, 1000))).isEqualTo(1000);
+    var turns = new ArrayList<CompletableFuture<Boolean>>();
+    for (; backlogMs < lateMs; backlogMs += 10) {
+      turns.addAll(offer(throttle, 100));
+    }
+    turns.addAll(offer(throttle, 30_000));
+    offer(throttle, 100);
+
+    assertThat(admitted(turns)).isEqualTo(turns.size());
   }
 
   @Test
@@ -142,7 +145,9 @@ class ThrottleTest {
     var turns = Stream.generate(() -> throttle.enter("sender")).limit(1000).toList();
 
     assertThat(turns).filteredOn(turn -> !turn.isDone()).hasSizeLessThan(20);
-    assertThat(throttle.enter("another")).isCompletedWithValue(true);
+    var another = throttle.enter("another");
+    offer(throttle, 60);
+    assertThat(another).isCompletedWithValue(true);
   }
 
   @Test

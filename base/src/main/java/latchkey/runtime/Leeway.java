@@ -1,0 +1,49 @@
+package latchkey.runtime;
+
+import static latchkey.runtime.Capacity.moved;
+
+/**
+ * Says whether a backlog is still short enough to let everything in, whatever the {@link Capacity}
+ * is taken to be. For one thread at a time.
+ *
+ * <p>Most backlogs come from cold code, a stall or a lost neighbour, and pass. Only one that has
+ * made the throttle refuse work is an overload. See
+ * journal/k137-a-throttle-that-estimates-nothing.md.
+ */
+final class Leeway {
+  /** About a third of the 2 s that a command is promised. */
+  static final long USUAL_MS = 700;
+
+  /** A rising backlog counts as what it will be after this long. */
+  private static final double FORESIGHT_MS = 600;
+
+  /** When this share of the demand is refused, no leeway is left. */
+  private static final double GONE_AT_SHARE = 0.4;
+
+  private static final double REFUSALS_OVER_MS = 5000;
+
+  private final long wholeMs;
+  private double refusedPerS;
+  private long refused;
+
+  Leeway(long wholeMs) {
+    this.wholeMs = wholeMs;
+  }
+
+  void noteRefusal() {
+    refused++;
+  }
+
+  void step(long elapsedMs) {
+    refusedPerS = moved(refusedPerS, refused * 1000.0 / elapsedMs, elapsedMs / REFUSALS_OVER_MS);
+    refused = 0;
+  }
+
+  /**
+   * @param backlogGain how many milliseconds the backlog gains in each one
+   */
+  boolean covers(long backlogMs, double backlogGain, double demandPerS) {
+    double leftMs = wholeMs * (1 - refusedPerS / (1 + demandPerS) / GONE_AT_SHARE);
+    return backlogMs + Math.min(backlogGain, 1) * FORESIGHT_MS < leftMs;
+  }
+}
