@@ -25,7 +25,16 @@ Asking again only after a closed port would cost nothing, but would miss a serve
 
 ## Cost, and what is left
 
-While a region drops packets, each stand-in token takes up to 1.5 s longer, and 2 s behind a dead balancer. Java's concurrent mints share one probe. A home that is cut off and also turns a client away three times still gets a stand-in. Python's direct look-up of a name is bounded only by the resolver.
+While a region drops packets, each stand-in token takes up to 1.5 s longer, and 2 s behind a dead balancer. Java's concurrent mints share one probe. A home that is cut off and also turns a client away three times still gets a stand-in.
+
+The server could tell such a client that it lives, over the handshakes that are kept for revocations. But every mint that is turned away would then compete with those, which risks a late revocation to save a denial. A TLS alert before the close would need no handshake, but the command of 0.5.0 takes that for silence, and would ask for a stand-in sooner. Neither was built.
+
+## Python's look-ups
+
+The Python client waited for a name as long as the system's resolver did, for each server in turn. A look-up now has a thread of its own, and 2 s.
+
+Giving up alone would have been a new bug. With a dead first name server every look-up takes 5 s and then succeeds, and such a client would never have minted again. So the look-up goes on, the next try takes its answer, and a round in which nobody served is repeated within `patience_s`.
+That client now waits 2 s for each of its servers before its second round. `test_client.py` has both cases, with a resolver of its own.
 
 ## Tests
 

@@ -19,7 +19,11 @@
 | A `ProxyCommand` that leaves a mark | ssh refuses it beside `-J` |
 | **A host key alias that nobody knows** | Chosen. ssh checks it only on a connection of its own, and stops before any login |
 
-It costs one key exchange when a shared connection breaks. With `-q` ssh hides the sign, and the host is unreachable as before.
+It costs one key exchange when a shared connection breaks.
+
+`-q` beats any `LogLevel`, and `-y` and `-E` send the sign elsewhere, so the host was still unreachable with those. A start of ssh over the shared connection now leaves all three out, also from a cluster such as `-4qE`. A login keeps them.
+A sign that needs no log was looked for first. `KnownHostsCommand` needs OpenSSH 8.5. A `ProxyCommand` runs through `$SHELL`, which a service account may lack. `sshpass` exits 6 at an unknown key, but so can a remote command.
+A wrapper in `ansible_ssh_executable` that adds `-q` itself still hides the sign.
 
 ## Tests
 

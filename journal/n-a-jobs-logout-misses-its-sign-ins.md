@@ -21,8 +21,18 @@ A first version dropped the notes when the cluster did not know a sign-in. One l
 
 ## Cost, and what is left
 
-One small file for each sign-in, kept for 30 days, and one mark for each at a logout. A run with no writable home leaves no note, so `logout` there exits 1 and says so. The Python client of 0.5.0 left none either, so `logout` asks `whoami` for the id of what it kept, which works until that expires. `--lab` keeps its notes in the lab's folder, where `logout` does not look.
+One small file for each sign-in, kept for 30 days, and one mark for each at a logout. A run with no writable home leaves no note, so `logout` there exits 1 and says so.
+## What a second pass found
+
+| What `logout` still missed | Cause | Fix |
+|---|---|---|
+| Sign-ins made with `--lab`. It said "You were not signed in" | They were kept in the lab's folder | That special case is gone. A lab's keys are random, so nothing collides |
+| An expired sign-in of the Python client of 0.5.0 | Its id came from `whoami`, which refuses an expired one | A credential holds its own id, so the command reads it there. Python's note is now only the credential |
+| A sign-in of 0.5.0 that a new client replaced | It had no note, and was overwritten | Both clients note what they replace |
+
+A run with no writable home is still open, and `JobTokensTest` has it as a known issue. The cluster cannot tell its sign-ins from those of the same key on another machine, which must go on.
+A folder under `/tmp` would put a credential on the disk of someone who may have chosen to have none there, and a container's next step would not see it. So `logout` exits 1 and names the remedy.
 
 ## Tests
 
-`JobTokensTest.aLogoutFindsTheSignInsThatWereReplacedToo` and `PythonClientIT.aJobsLogoutEndsWhatThisClientAndTheCommandMintedFrom`.
+`JobTokensTest.aLogoutFindsTheSignInsThatWereReplacedToo` and the two after it, `test_client.py`, and the two cases of `PythonClientIT` that begin `aJobsLogout`.

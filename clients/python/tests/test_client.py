@@ -4,6 +4,7 @@ import fcntl
 import json
 import os
 import random
+import socket
 import ssl
 import subprocess
 import sys
@@ -12,6 +13,7 @@ import threading
 import time
 import unittest
 from contextlib import suppress
+from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
@@ -30,7 +32,7 @@ class ClientTest(unittest.TestCase):
         self.home = Path(folder.name)
         certify = (
             "openssl req -x509 -newkey ed25519 -nodes -keyout key.pem -out ca.pem -subj /CN=test"
-            " -addext subjectAltName=IP:127.0.0.1"
+            " -addext subjectAltName=IP:127.0.0.1,DNS:slow.invalid"
         )
         subprocess.run(certify.split(), cwd=self.home, check=True, capture_output=True)
         variables = {
@@ -187,6 +189,46 @@ class ClientTest(unittest.TestCase):
     def test_a_reply_that_drips_is_given_up(self) -> None:
         with self.assertRaisesRegex(NoAnswer, "timed out"):
             Client(self.serve("west", {**MINTED, "drips": True})).token("core")
+
+    def behind_a_slow_name(self, url: str, answers: threading.Event) -> str:
+        """No look-up leaves the process."""
+        numeric = partial(socket.getaddrinfo, flags=socket.AI_NUMERICHOST)
+
+        def look_up(host: str, *more: Any, **options: Any) -> Any:
+            if host == "slow.invalid":
+                answers.wait(20)
+                answers.clear()
+            return numeric("127.0.0.1", *more, **options)
+
+        resolver = patch("socket.getaddrinfo", look_up)
+        resolver.start()
+        self.addCleanup(resolver.stop)
+        self.addCleanup(answers.set)
+        return url.replace("127.0.0.1", "slow.invalid")
+
+    def test_a_server_whose_name_gets_no_answer_is_passed_over(self) -> None:
+        named = self.behind_a_slow_name(self.serve("east", MINTED), threading.Event())
+        Client([named, self.serve("west", MINTED)]).token("core")
+        self.assertEqual(self.mints, ["west"])
+        with self.assertRaisesRegex(NoAnswer, "look-up of its name"):
+            Client(named, patience_s=0).token("core")
+
+    def test_a_slow_answer_for_the_only_servers_name_is_used(self) -> None:
+        url = self.serve("west", MINTED, MINTED)
+        Client(url).token("core")
+        answers = threading.Event()
+        client = Client(self.behind_a_slow_name(url, answers))
+        with patch("time.sleep", side_effect=lambda _: answers.set()) as between_rounds:
+            client.token("core")
+        between_rounds.assert_called_once()
+
+    def test_a_sign_in_that_an_earlier_release_kept_is_noted_when_it_is_replaced(self) -> None:
+        url = self.serve("west", MINTED, {"status": 401, "code": "sign_in_expired"}, MINTED)
+        Client(url).token("core")
+        next(self.home.glob("sign-ins-*/*")).unlink()
+        Client(url).token("core")
+        noted = {note.read_text() for note in self.home.glob("sign-ins-*/*")}
+        self.assertEqual(noted, {"credential-1\n", "credential-2\n"})
 
     def test_a_key_in_the_wrong_place_is_not_quoted(self) -> None:
         for arguments in ["a-key"], ["https://127.0.0.1", "a-key"]:

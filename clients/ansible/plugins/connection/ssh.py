@@ -1,6 +1,7 @@
 """Ansible's ssh connection, with a new token for each login."""
 
 import os
+import re
 import socket
 import subprocess
 from collections.abc import Iterator
@@ -35,6 +36,22 @@ _NO_LOGIN = (
     "LogLevel=ERROR",
 )
 _TRIED_TO_LOG_IN = "host key is known for latchkey-no-token"
+# An argument's flags that take no value, and what follows them.
+_FLAGS = re.compile(rb"-([346AaCfGgKkMNnOpqrTtVvXxYy]*)(.*)", re.DOTALL)
+
+
+def _speaking_up(cmd: list[bytes]) -> Iterator[bytes]:
+    """Leaves out -q, -y and -E, which would keep those words from us."""
+    words = iter(cmd)
+    for word in words:
+        if word != b"-" and (parts := _FLAGS.fullmatch(word)):
+            flags, rest = parts.groups()
+            if rest == b"E":
+                next(words, None)
+            word = b"-" + flags.translate(None, b"qy") + (b"" if rest.startswith(b"E") else rest)
+            if word == b"-":
+                continue
+        yield word
 
 
 def _with_options(cmd: list[bytes], *options: str) -> list[bytes]:
@@ -81,7 +98,8 @@ class Connection(Minting, ssh.Connection):
         """Each start of ssh, scp or sftp comes through here, and so does each retry."""
         with self._holding_shared_connection() as is_logged_in, self._holding_password_pipe():
             if is_logged_in and not self._got_no_session:
-                return self._run_shared(_with_options(cmd, *_NO_LOGIN), *args, **kwargs)
+                shared = _with_options(list(_speaking_up(cmd)), *_NO_LOGIN)
+                return self._run_shared(shared, *args, **kwargs)
             self._got_no_session = False
             minted = self._mint()
             self._note_shell(self._control_socket())

@@ -1,12 +1,13 @@
 """A request's way round the servers, by the rules of docs/api.md and docs/stand-ins.md."""
 
 import random
-import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import partial
 
-from ._errors import LatchkeyError, Refused, TurnedAway
+from ._errors import LatchkeyError, Refused, SlowLookUp, TurnedAway
+from ._names import ends_within, start_aside
 from ._server import Json, Server
 
 # Yields each server to ask and what to send it. The list grows by each try's failure.
@@ -114,18 +115,9 @@ def _call_the_roll(servers: list[Server]) -> None:
             server.region = server.call("/v1/status", _ROLL_CALL_S)["region"]
 
     deadline = time.monotonic() + _ROLL_CALL_S
-    threads = {}
-    for server in servers:
-        thread = threading.Thread(target=learn, args=[server], daemon=True)
-        try:
-            thread.start()
-            threads[server] = thread
-        except RuntimeError:
-            # Some Pythons start no thread once the main one has ended.
-            learn(server)
+    threads = {server: start_aside(partial(learn, server)) for server in servers}
     for server, thread in threads.items():
-        thread.join(deadline - time.monotonic())
-        if thread.is_alive():
+        if not ends_within(thread, deadline - time.monotonic()):
             server.note_silence()
 
 
@@ -136,7 +128,7 @@ def _shows_life(failure: LatchkeyError) -> bool:
 def _wait_asked_s(failure: LatchkeyError) -> int:
     if isinstance(failure, Refused):
         return failure.retry_after_s
-    return 1 if isinstance(failure, TurnedAway) else 0
+    return 1 if isinstance(failure, (TurnedAway, SlowLookUp)) else 0
 
 
 def _weight(failure: LatchkeyError) -> tuple[bool, ...]:

@@ -38,3 +38,7 @@ class Refused(LatchkeyError):
 
     def __str__(self) -> str:
         return f"{self.detail} ({self.code})"
+
+
+class SlowLookUp(NoAnswer):
+    """The resolver is still at work on the server's name, so a later try may reach it."""

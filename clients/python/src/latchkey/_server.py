@@ -4,12 +4,15 @@ import http.client
 import json
 import os
 import re
+import socket
 import ssl
 import time
+from contextlib import suppress
 from typing import Any, cast
 from urllib.parse import urlsplit
 
-from ._errors import ConfigurationError, NoAnswer, Refused, TurnedAway
+from ._errors import ConfigurationError, NoAnswer, Refused, SlowLookUp, TurnedAway
+from ._names import LookUp
 
 Json = dict[str, Any]
 
@@ -45,6 +48,7 @@ class Server:
         self._address = _address(url)
         self._tls = tls
         self._silent_until = 0.0
+        self._look_up: LookUp | None = None
         self._idle: dict[int, list[http.client.HTTPSConnection]] = {}
 
     @property
@@ -99,13 +103,28 @@ class Server:
         host, port = self._address
         connection = http.client.HTTPSConnection(host, port, timeout=timeout_s, context=self._tls)
         try:
-            connection.connect()
+            with self._dial(timeout_s) as plain:
+                plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                connection.sock = self._tls.wrap_socket(plain, server_hostname=host)
         except OSError as error:
-            connection.close()
             if isinstance(error, (ConnectionResetError, ssl.SSLEOFError, ssl.SSLZeroReturnError)):
                 raise TurnedAway(f"{self.url} turned the connection away") from None
             raise self._silence(error) from None
         return connection
+
+    def _dial(self, timeout_s: float) -> socket.socket:
+        host, port = self._address
+        look_up = self._look_up
+        if not look_up or not look_up.may_serve:
+            self._look_up = look_up = LookUp(host)
+        addresses = look_up.addresses(timeout_s)
+        if not addresses:
+            self.note_silence()
+            raise SlowLookUp(f"no answer from {self.url}: the look-up of its name has not ended")
+        for address in addresses[:-1]:
+            with suppress(OSError):
+                return socket.create_connection((address, port), timeout_s)
+        return socket.create_connection((addresses[-1], port), timeout_s)
 
     def _silence(self, error: Exception) -> NoAnswer:
         self.note_silence()

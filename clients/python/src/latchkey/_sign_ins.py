@@ -109,6 +109,9 @@ class KeptSignIn:
                     if not (found := _kept_in(file, refused)):
                         fresh = self._noted_sign_in()
                         if not (found := _kept_in(file, refused)):
+                            # An earlier release made no note of the one that is replaced.
+                            if replaced := _kept_in(file, None):
+                                self._note(replaced)
                             file.seek(0)
                             file.truncate()
                             file.write(f"{fresh}\n".encode())
@@ -121,18 +124,20 @@ class KeptSignIn:
         return open(_folder() / f"python-{name}.sign-in", "r+b", buffering=0, opener=_open_private)
 
     def _noted_sign_in(self) -> str:
-        """Signs in, and leaves a note by which `latchkey logout` can end that sign-in."""
-        reply = self._sign_in(self._key)
-        credential: str = reply["credential"]
+        credential: str = self._sign_in(self._key)["credential"]
+        self._note(credential)
+        return credential
+
+    def _note(self, credential: str) -> None:
+        """By this note `latchkey logout` can end the sign-in."""
         notes = _folder() / ("sign-ins-" + _name_for(f"sign-ins of {self._key}"))
         with suppress(OSError):
             notes.mkdir(0o700, exist_ok=True)
-            with open(notes / f"{_name_for(credential)}.json", "w", opener=_open_private) as note:
-                json.dump(reply, note)
-            for old in notes.glob("*.json"):
+            with open(notes / f"{_name_for(credential)}.plain", "w", opener=_open_private) as note:
+                print(credential, file=note)
+            for old in notes.glob("*.plain"):
                 if old.stat().st_mtime < time.time() - _NOTES_KEPT_S:
                     old.unlink()
-        return credential
 
 
 def _name_for(secret: str) -> str:

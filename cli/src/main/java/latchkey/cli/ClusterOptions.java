@@ -1,7 +1,5 @@
 package latchkey.cli;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -53,9 +51,8 @@ final class ClusterOptions {
       List<LabFile.Server> known =
           labRegion == null ? lab.get().servers() : lab.get().region(labRegion).servers();
       List<URI> urls = known.stream().map(server -> URI.create(server.api())).toList();
-      return where
-          .connectOr(urls, Path.of(lab.get().ca()), key().orElseGet(() -> labKey.apply(lab.get())))
-          .keepingSignInsIn(requireNonNull(labDir));
+      return where.connectOr(
+          urls, Path.of(lab.get().ca()), key().orElseGet(() -> labKey.apply(lab.get())));
     }
     if (labRegion != null) {
       throw new IllegalArgumentException("--region needs --lab");

@@ -25,7 +25,6 @@ final class Connection implements AutoCloseable {
   private final HttpsTransport transport;
   private final Client client;
   private final KnownRegions known;
-  private Path signInFolder = SavedSignIn.folder();
   private @Nullable JobTokens job;
 
   Connection(List<URI> servers, Path ca, @Nullable String key) throws IOException {
@@ -43,12 +42,6 @@ final class Connection implements AutoCloseable {
    */
   Connection urgently() {
     transport.treatAllAsUrgent();
-    return this;
-  }
-
-  /** For a lab, whose sign-ins should go when it does. */
-  Connection keepingSignInsIn(Path folder) {
-    signInFolder = folder;
     return this;
   }
 
@@ -93,7 +86,8 @@ final class Connection implements AutoCloseable {
     if (job == null) {
       var request = SignInRequest.withKey(itsKey);
       job =
-          new JobTokens(new KeptSignIn(signInFolder, itsKey), () -> await(client.signIn(request)));
+          new JobTokens(
+              new KeptSignIn(SavedSignIn.folder(), itsKey), () -> await(client.signIn(request)));
     }
     return job;
   }

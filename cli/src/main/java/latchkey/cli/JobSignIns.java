@@ -8,15 +8,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import latchkey.api.Json;
 import latchkey.api.SignInReply;
 import latchkey.config.SecretFile;
 import latchkey.model.Digest;
 import latchkey.model.Keyring;
+import latchkey.model.SignIn;
 import latchkey.wire.Bytes;
 import tools.jackson.core.JacksonException;
 
@@ -24,12 +27,12 @@ import tools.jackson.core.JacksonException;
  * Notes of the sign-ins that one key has made to mint with, so that a logout can end them all.
  *
  * <p>Each has a file, so no writer waits for another. The command seals its notes with the key. The
- * Python client, which has no cipher, writes plain JSON.
+ * Python client, which has no cipher, writes the credential and a newline.
  */
 final class JobSignIns {
   private static final String FOLDER = "sign-ins-";
   private static final String SEALED = ".sealed";
-  private static final String PLAIN = ".json";
+  private static final String PLAIN = ".plain";
   private static final String LOGGED_OUT = ".logged-out";
   private static final String LAST_LOGIN = "last-login";
   private static final String NOT_ENDED = "*{" + SEALED + "," + PLAIN + "}";
@@ -89,24 +92,11 @@ final class JobSignIns {
     }
   }
 
-  /** One may come twice. The shared one has no note if an earlier release made it. */
+  /** One may come twice. A shared one has no note if an earlier release made it. */
   List<SignInReply> notEnded() throws IOException {
     List<Path> files = list(folder, NOT_ENDED);
-    if (Files.exists(shared)) {
-      files.add(shared);
-    }
+    Stream.of(shared, sharedByPython).filter(Files::exists).forEach(files::add);
     return read(files);
-  }
-
-  /** The credential that the Python client of an earlier release has kept with no note. */
-  Optional<String> unnoted() throws IOException {
-    return Files.exists(sharedByPython)
-        ? Files.readString(sharedByPython, ISO_8859_1)
-            .lines()
-            .findFirst()
-            .filter(
-                it -> it.matches("[!-~]+") && !Files.exists(folder.resolve(nameFor(it) + PLAIN)))
-        : Optional.empty();
   }
 
   /** Those of the last logout. All that they can still do is revoke themselves. */
@@ -140,13 +130,26 @@ final class JobSignIns {
     var signIns = new ArrayList<SignInReply>();
     for (Path file : files) {
       byte[] content = Files.readAllBytes(file);
-      (file.toString().endsWith(PLAIN) ? parse(content) : open(content)).ifPresent(signIns::add);
+      boolean isPlain = file.toString().endsWith(PLAIN) || file.equals(sharedByPython);
+      (isPlain ? claimedBy(content) : open(content)).ifPresent(signIns::add);
     }
     return signIns;
   }
 
   private Path noteOf(SignInReply signIn, String ending) {
     return folder.resolve(nameFor(signIn.credential()) + ending);
+  }
+
+  /** Without its newline it was not written in full. */
+  private static Optional<SignInReply> claimedBy(byte[] content) {
+    String line = new String(content, ISO_8859_1);
+    String credential = line.strip();
+    return SignIn.claimedBy(credential)
+        .filter(_ -> line.endsWith("\n"))
+        .map(
+            it ->
+                new SignInReply(
+                    credential, it.subject().id(), Instant.ofEpochMilli(it.expiresAtMs())));
   }
 
   private static Optional<SignInReply> parse(byte[] json) {

@@ -55,6 +55,10 @@ final class KeptSignIn {
       SignInReply fresh = signIn.get();
       kept = read(channel, refused);
       if (kept.isEmpty()) {
+        // An earlier release made no note of the one that is replaced.
+        for (SignInReply replaced : read(channel, null).stream().toList()) {
+          notes.add(replaced);
+        }
         notes.add(fresh);
         Channels.newOutputStream(channel.truncate(0)).write(notes.seal(fresh));
       }

@@ -19,7 +19,6 @@ import latchkey.api.MarksRequest;
 import latchkey.api.Outcome;
 import latchkey.api.SignInReply;
 import latchkey.api.SubjectKind;
-import latchkey.api.WhoamiReply;
 import latchkey.client.Client;
 import latchkey.client.ProblemException;
 import latchkey.config.SecretFile;
@@ -79,8 +78,6 @@ final class LogoutCommand implements Callable<Integer> {
     var ofTheKey = new LinkedHashSet<SignInReply>();
     if (job != null) {
       ofTheKey.addAll(job.notEnded());
-      Optional<String> unnoted = job.unnoted();
-      ofTheKey.addAll(unnoted.isPresent() ? lookUp(unnoted.get()) : List.of());
       ofTheKey.addAll(revoke ? job.loggedOut() : List.of());
     }
     Optional<SavedSignIn> saved = SavedSignIn.load();
@@ -106,19 +103,6 @@ final class LogoutCommand implements Callable<Integer> {
       putTheSavedOneAway();
     }
     return report(reply);
-  }
-
-  /** Gives none if it has ended. */
-  private List<SignInReply> lookUp(String credential) throws IOException {
-    try (var connection = where.connect(null)) {
-      WhoamiReply self = Connection.await(connection.client().whoami(credential));
-      return List.of(new SignInReply(credential, self.signIn(), self.expiresAt()));
-    } catch (ProblemException e) {
-      if (ALREADY_DEAD.contains(e.problem().code()) || UNUSABLE.contains(e.problem().code())) {
-        return List.of();
-      }
-      throw e;
-    }
   }
 
   private static boolean canKeepSignIns() {

@@ -11,11 +11,15 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import latchkey.api.Problem;
 import latchkey.api.SignInReply;
 import latchkey.api.TokenReply;
 import latchkey.client.ProblemException;
+import latchkey.model.Keyring;
 import latchkey.model.Refusal;
+import latchkey.model.SignIn;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,6 +114,47 @@ class JobTokensTest {
     assertThat(notes.notEnded()).isEmpty();
     assertThat(notes.loggedOut()).hasSize(2);
     assertThat(run("key")).isEqualTo("job+credential-4");
+  }
+
+  @Test
+  void aSignInThatAnEarlierReleaseKeptIsNotedWhenItIsReplaced() throws IOException {
+    var notes = new JobSignIns(home, "key");
+    Files.write(notes.shared(), notes.seal(new SignInReply("old", "id", SIGN_INS_END)));
+    refusals.put("old", Refusal.SIGN_IN_EXPIRED);
+
+    run("key");
+
+    assertThat(notes.notEnded())
+        .extracting(SignInReply::credential)
+        .containsOnly("old", "credential-1");
+  }
+
+  @Test
+  void aLogoutFindsWhatAnEarlierPythonClientKeptThoughItHasExpired() throws IOException {
+    var expired = new SignIn("job", 7, 1, 1, 1000);
+    String credential = expired.credential(Keyring.generate(new Random(1)));
+    Path kept = home.resolve("python-3f8a1dfa32aa19b1.sign-in");
+    var notes = new JobSignIns(home, "key");
+
+    Files.writeString(kept, credential + "\n");
+    assertThat(notes.notEnded())
+        .containsExactly(
+            new SignInReply(credential, expired.subject().id(), Instant.ofEpochSecond(1)));
+
+    for (String damaged :
+        List.of("", "lk1..\n", "lk1.AA.\n", "lk1.AwAA.x\n", credential.substring(0, 20))) {
+      Files.writeString(kept, damaged);
+      assertThat(notes.notEnded()).isEmpty();
+    }
+  }
+
+  @Test
+  @KnownIssue
+  void aLogoutFindsTheSignInOfARunThatCouldKeepNone() throws IOException {
+    home = Files.createFile(home.resolve("no folder"));
+    run("key");
+
+    assertThat(new JobSignIns(home, "key").notEnded()).hasSize(1);
   }
 
   @Test

@@ -219,22 +219,30 @@ public final class Keyring {
 
   /** The payload, if one of these keys signed exactly this text for this purpose. */
   public Optional<byte[]> verify(Purpose purpose, String text) {
+    return unverified(text).filter(payload -> hasSigned(purpose, payload, text));
+  }
+
+  /** The payload that a signed text claims to have. Anyone may have made it up. */
+  static Optional<byte[]> unverified(String text) {
     int lastDot = text.lastIndexOf('.');
     if (!text.startsWith(SIGNED_PREFIX) || lastDot < SIGNED_PREFIX.length()) {
       return Optional.empty();
     }
-    byte[] payload;
     try {
-      payload = Base64.getUrlDecoder().decode(text.substring(SIGNED_PREFIX.length(), lastDot));
+      return Optional.of(
+          Base64.getUrlDecoder().decode(text.substring(SIGNED_PREFIX.length(), lastDot)));
     } catch (IllegalArgumentException notBase64) {
       return Optional.empty();
     }
+  }
+
+  private boolean hasSigned(Purpose purpose, byte[] payload, String text) {
     for (Keys keys : keys(purpose)) {
       if (MessageDigest.isEqual(signed(keys, payload).getBytes(UTF_8), text.getBytes(UTF_8))) {
-        return Optional.of(payload);
+        return true;
       }
     }
-    return Optional.empty();
+    return false;
   }
 
   private static String signed(Keys keys, byte[] payload) {

@@ -1,6 +1,7 @@
 package latchkey.model;
 
 import java.util.Optional;
+import latchkey.wire.MalformedException;
 import latchkey.wire.Since;
 
 /**
@@ -52,6 +53,15 @@ public record SignIn(
   /** Empty unless this cluster signed exactly this text. Says nothing of expiry or marks. */
   public static Optional<SignIn> verify(String credential, Keyring keyring) {
     return keyring.verify(Keyring.Purpose.SIGN_IN, credential).map(FORM::decode);
+  }
+
+  /** What a credential says of itself, for its holder, who has no keyring. It proves nothing. */
+  public static Optional<SignIn> claimedBy(String credential) {
+    try {
+      return Keyring.unverified(credential).filter(it -> it.length > 0).map(FORM::decode);
+    } catch (MalformedException _) {
+      return Optional.empty();
+    }
   }
 
   /** The bearer credential. The same sign-in always gives the same text. */

@@ -99,12 +99,21 @@ class AnsibleIT {
             exec ssh "$@"
             """);
     Files.writeString(
-        home.resolve("twice.yaml"),
-        "[{hosts: all, gather_facts: no, tasks: [{raw: show version}, {raw: show clock}]}]");
+        home.resolve("tasks.yaml"),
+        """
+        - hosts: all
+          gather_facts: no
+          tasks:
+            - raw: show version
+            - raw: show clock
+            - {raw: show clock, vars: {ansible_ssh_extra_args: -q}}
+            - {raw: show clock, vars: {ansible_ssh_extra_args: -4qE ssh.log}}
+            - {raw: show clock, vars: {ansible_ssh_extra_args: -Essh.log}}
+        """);
 
-    station.succeed(PLAY + "twice.yaml -c latchkey.tokens.ssh -e ansible_ssh_executable=" + ssh);
+    station.succeed(PLAY + "tasks.yaml -c latchkey.tokens.ssh -e ansible_ssh_executable=" + ssh);
 
-    assertOneSignInAndLogins(2);
+    assertOneSignInAndLogins(5);
   }
 
   @Test

@@ -118,6 +118,14 @@ class PythonClientIT {
   }
 
   @Test
+  void aJobsLogoutEndsWhatItMintedWithTheLabsOption() throws Exception {
+    String latchkey = Launcher.inShell(home);
+    station.succeed(latchkey + " token " + DEVICE + " --lab " + labDir);
+
+    assertThat(station.succeed(latchkey + " logout")).contains("Signed out.");
+  }
+
+  @Test
   void refusalsHaveTheCodesOfTheApi() throws Exception {
     assertThat(python(refusalOf("client.token('nowhere')"))).isEqualTo("no_role\n");
     assertThat(python(refusalOf("latchkey.Client(key='wrong').token(device)")))
