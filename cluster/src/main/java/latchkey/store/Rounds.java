@@ -108,6 +108,7 @@ final class Rounds {
   private final StoreClient own;
   private final List<String> peers;
   private final Download download;
+  private final ImageCheck images;
   private final LookAhead lookAhead;
   private final Divergence divergence;
   private final HealthLog health;
@@ -181,11 +182,12 @@ final class Rounds {
         witness.members().forEach(member -> sources.put(member, witness::fetch));
       }
     }
+    images = new ImageCheck(loop, mirror, page -> replica.submit(new StoreCommand.Accept(page)));
     download =
         new Download(
             mirror,
             new EraCrossing(mirror, directory, this::pageFrom),
-            page -> replica.submit(new StoreCommand.Accept(page)),
+            images::accept,
             localMember);
     lookAhead =
         new LookAhead(
@@ -209,6 +211,7 @@ final class Rounds {
    * while the directory answers, one is taken only once two of its members have come as far.
    */
   private CompletableFuture<Page> pageFrom(String source, Want want) {
+    images.fetchingFrom(source);
     return requireNonNull(sources.get(source))
         .page(source, want)
         .thenCompose(
@@ -321,6 +324,9 @@ final class Rounds {
   }
 
   private void offer(String source, long index) {
+    if (images.shuns(source)) {
+      return;
+    }
     if (directory.members().contains(source)) {
       lookAhead.offer(source, index);
     }

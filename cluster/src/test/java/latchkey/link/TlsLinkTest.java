@@ -1,5 +1,7 @@
 package latchkey.link;
 
+import java.net.Socket;
+import java.net.ServerSocket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -297,6 +299,21 @@ class TlsLinkTest {
     assertThat(relay.accepted()).isLessThanOrEqualTo(2);
     relay.heal();
     assertThat(call(link, "after", PATIENT_MS).get(15, SECONDS)).hasSize(5);
+  }
+
+  @Test
+  void oneOfACrowdLeavesNoDialToTheEndOfACut() throws Exception {
+    var silent = closeLater(new ServerSocket(0, 50, InetAddress.getLoopbackAddress()));
+    var link = link(credentials(SERVER), (InetSocketAddress) silent.getLocalSocketAddress());
+    link.dialSparingly();
+
+    var call = call(link, "unsent", 1000);
+
+    try (Socket dialled = silent.accept()) {
+      dialled.setSoTimeout((int) Credentials.HANDSHAKE_MS / 2);
+      assertThat(dialled.getInputStream().readAllBytes()).as("a hello, and the end").isNotEmpty();
+    }
+    assertThat(failureOf(call)).hasMessageEndingWith("before it was sent");
   }
 
   @Test

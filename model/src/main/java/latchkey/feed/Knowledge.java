@@ -1,5 +1,7 @@
 package latchkey.feed;
 
+import latchkey.wire.Feature;
+import latchkey.model.Device;
 import latchkey.model.Authority;
 import latchkey.model.Estate;
 import latchkey.model.LocalLocks;
@@ -32,6 +34,17 @@ public record Knowledge(LocalLocks localLocks, Outlook outlook, View view) {
   /** The estate that gives rights. */
   public Estate estate() {
     return outlook.estateOver(view);
+  }
+
+  /** A notice of a move, or one from below level 6, does not say what becomes of that. */
+  public boolean hasNoFallback(Device device) {
+    Device now = estate().devices().get(device.name());
+    return device.noFallback()
+        && now != null
+        && now.noFallback()
+        && (isWhole()
+            || (Feature.NOTICES_EVERYWHERE.isOnAt(view.level())
+                && !outlook.movesAnyBoxOf(now, view.index())));
   }
 
   /** The view with every known mark. It serves to judge logins, and for nothing else. */

@@ -1,5 +1,6 @@
 package latchkey.feed;
 
+import latchkey.model.Marks;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -120,6 +121,37 @@ public final class Mirror {
       chain = Chain.after(chain, delta);
     }
     return Chain.differ(chain, view.chain());
+  }
+
+  /**
+   * Whether this part would finish an image of this era that is no later view of this mirror's
+   * history, as far as their marks show. Each restore or override begins another era.
+   */
+  public boolean wouldLoseMarksBy(Page.Part last) {
+    assert freezes;
+    if (index() == 0
+        || Eras.of(last.index()) != Eras.of(index())
+|| Eras.mayHaveBegunAgain(index(), last.index())
+        || last.index() <= index()
+        || (last.number() > 0
+            && (last.number() != collected.size() || collected.getFirst().index() != last.index()))) {
+      return false;
+    }
+    List<Page.Part> earlier = collected.subList(0, last.number());
+    var image = new Image.Assembly(earlier.isEmpty() ? last : earlier.getFirst());
+    earlier.forEach(image::add);
+    image.add(last);
+    Marks theirs = image.done().marks();
+    Marks own = view.marks();
+    return !theirs.credentials().holdsAllOf(own.credentials(), theirs.horizon())
+        || own.standings()
+            .values()
+            .filter(it -> it.revokedAt() > theirs.horizon())
+            .anyMatch(
+                it -> {
+                  Marks.Standing same = theirs.standings().get(it.subjectId());
+                  return same == null || same.revokedAt() < it.revokedAt();
+                });
   }
 
   /** Takes what fits. Ignores what is old, repeated, beyond a gap, or from another history. */

@@ -1,5 +1,6 @@
 package latchkey.feed;
 
+import latchkey.model.Device;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -113,7 +114,12 @@ public final class Outlook {
     return !isEmpty() && requireNonNullElse(movedAt.get(device), 0L) > afterIndex;
   }
 
-  /** The same for a line's device, or for its box in a network. */
+  /** Whether a later delta moves the device, or may give one of its boxes to another record. */
+  boolean movesAnyBoxOf(Device device, long afterIndex) {
+    return moves(device.name(), afterIndex) || (!takenLengths.isEmpty() && !device.prefix().isHost());
+  }
+
+  /** The same as {@link #moves(String, long)} for a line's device, or for its box in a network. */
   public boolean moves(Line line, long afterIndex) {
     if (moves(line.device(), afterIndex)) {
       return true;

@@ -71,7 +71,23 @@ public final class Fingerprints {
 
   /** The index of the newest mark under this id, or 0. */
   long indexOf(String id) {
-    long hash = hashOf(id);
+    return indexOf(hashOf(id));
+  }
+
+  /** Whether it has each of those that are from after this index, or a newer one under its id. */
+  public boolean holdsAllOf(Fingerprints others, long horizon) {
+    for (int b = 0; b < BUCKETS; b++) {
+      long[] pairs = Pairs.merged(FingerprintBucket.pairsOf(others.settled[b]), others.recentOf(b));
+      for (int at = 0; at < pairs.length; at += 2) {
+        if (pairs[at + 1] > horizon && indexOf(pairs[at]) < pairs[at + 1]) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private long indexOf(long hash) {
     long newest = Pairs.indexOf(recentOf(numberOf(hash)), hash);
     return newest != 0 ? newest : FingerprintBucket.indexOf(settled[numberOf(hash)], hash);
   }

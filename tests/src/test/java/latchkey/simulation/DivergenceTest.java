@@ -84,6 +84,22 @@ class DivergenceTest {
     assertThat(shell.run("show version")).isNotEqualTo(PERMITTED);
   }
 
+  @InWorlds
+  void noImageLiftsALockWhileNobodyCanTellWhoHasDiverged(long seed) {
+    var world = World.threeRegions(seed);
+    loseWhatTheCentreHas(
+        world,
+        () -> ImagesTest.outrunTheDeltas(world, CENTRAL),
+        Member::kill,
+        () -> {
+          world.runFor(ofSeconds(2));
+          world.directory().forEach(Member::kill);
+        });
+
+    assertThat(world.region(EAST).server().view().marks().lockOn(Subject.principal(DEPLOY)))
+        .isPositive();
+  }
+
   private static Shell loseWhatTheCentreHas(World world, Runnable write, Consumer<Member> away) {
     return loseWhatTheCentreHas(world, write, away, () -> {});
   }

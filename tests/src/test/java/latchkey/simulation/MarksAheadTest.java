@@ -382,6 +382,32 @@ class MarksAheadTest {
     assertThat(shell.run(COMMAND)).isNotEqualTo(Outcome.NO_STORE);
   }
 
+  @Test
+  void aDeviceThatMovesIsNotTakenToHaveNoFallback() {
+    Device strict = strictDeviceOn(Platform.IOS);
+    assertThat(east.apply(new Edit.PutDevice(strict))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    assertThat(west.server().broker().authorizer().hasNoFallback(strict)).isTrue();
+
+    healAfter(() -> east.apply(new Edit.PutDevice(strictDeviceOn(Platform.EOS).withAFallback())));
+
+    assertThat(west.server().view().estate().devices().get("strict")).isEqualTo(strict);
+    assertThat(west.server().broker().authorizer().hasNoFallback(strict)).isFalse();
+  }
+
+  private static Device strictDeviceOn(Platform platform) {
+    return new Device(
+        "strict",
+        Prefix.parse("192.0.2.77"),
+        platform,
+        ROUTER.region(),
+        List.of(),
+        ROUTER.sealedSecrets(),
+        true,
+        0,
+        true);
+  }
+
   private void thinTheLink() {
     world.directory().get(WEST.number()).kill();
     WEST.others()

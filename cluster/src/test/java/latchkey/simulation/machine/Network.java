@@ -43,6 +43,7 @@ public final class Network {
   private final Path[][] paths = new Path[Layout.REGIONS][Layout.REGIONS];
   private final long[][] lastOrderedArrivalMs = new long[MAX_MACHINES][MAX_MACHINES];
   private final List<Runnable> heldByIsolation = new ArrayList<>();
+  private final long[] sentAbroad = new long[MAX_MACHINES];
   private final RoundTrips roundTrips;
   private final Map<List<?>, Long> tunnelsOpenAtMs = new HashMap<>();
   private long tunnelOpeningMs;
@@ -125,6 +126,11 @@ public final class Network {
     return tunnelsOpenAtMs.keySet().stream().filter(it -> it.getFirst().equals(caller)).count();
   }
 
+  /** How many messages the machine has sent toward other regions, whether or not they arrived. */
+  public long sentAbroadBy(Machine machine) {
+    return sentAbroad[machine.number];
+  }
+
   public boolean isOpen(int from, int to) {
     return paths[from][to].cuts == 0;
   }
@@ -167,6 +173,7 @@ public final class Network {
   }
 
   private void carry(Machine from, Machine to, long delayMs, Runnable message) {
+    sentAbroad[from.number] += from.region == to.region ? 0 : 1;
     scheduler.note(from.number * (long) MAX_MACHINES + to.number);
     if (from.number != to.number && (from.isUnplugged() || to.isUnplugged())) {
       return;
