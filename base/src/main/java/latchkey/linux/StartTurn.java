@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -50,6 +51,13 @@ public final class StartTurn implements AutoCloseable {
   /** Blocks until one of the CPUs that this process may use has no other start. */
   public static StartTurn await() {
     return await("latchkey-start-", allowedCpus(), HOLDER_PATIENCE);
+  }
+
+  /** The machine's one turn for other work of this name, or empty while another process has it. */
+  public static Optional<StartTurn> ifFree(String work) {
+    var turn = new StartTurn();
+    var name = new MemorySegment[] {turn.address("latchkey-" + work)};
+    return Optional.of(turn).filter(it -> it.takeAny(name));
   }
 
   static StartTurn await(String prefix, int[] cpus, Duration patience) {

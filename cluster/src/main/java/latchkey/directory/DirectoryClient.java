@@ -22,6 +22,7 @@ import latchkey.feed.Page;
 import latchkey.feed.View;
 import latchkey.feed.Want;
 import latchkey.link.Lane;
+import latchkey.link.Link;
 import latchkey.model.Drains;
 import latchkey.model.Growth;
 import latchkey.model.Layout;
@@ -50,14 +51,26 @@ public final class DirectoryClient {
   private static final long NEAR_PATIENCE_MS = 100;
 
   private final GroupClient<DirectoryRequest> group;
+  private final GroupClient<DirectoryRequest> anyMember;
   private final PageCalls<DirectoryRequest> pages;
   private final Loop loop;
   private final CommittedLevel level;
   private final String nearMember;
 
   public DirectoryClient(Surroundings around) {
+    this(around, around.link());
+  }
+
+  /** {@link #describe} alone does not take this link. */
+  public DirectoryClient(Surroundings around, Link forRequests) {
     List<String> members = around.layout().directoryMembers();
-    group = new GroupClient<>(around, members, DirectoryRequest.CODEC, Refusal.UNKNOWN_OUTCOME);
+    anyMember = new GroupClient<>(around, members, DirectoryRequest.CODEC, Refusal.UNKNOWN_OUTCOME);
+    group =
+        new GroupClient<>(
+            around.on(around.loop(), forRequests),
+            members,
+            DirectoryRequest.CODEC,
+            Refusal.UNKNOWN_OUTCOME);
     pages = new PageCalls<>(group);
     loop = around.loop();
     level = around.level();
@@ -69,7 +82,7 @@ public final class DirectoryClient {
   }
 
   public CompletableFuture<MemberStatus> describe(String member) {
-    return group.describe(member);
+    return anyMember.describe(member);
   }
 
   /** See {@link GroupClient#greet}. */
@@ -180,7 +193,8 @@ public final class DirectoryClient {
                 members()
                     .forEach(
                         member ->
-                            describe(member)
+                            group
+                                .describe(member)
                                 .thenAccept(
                                     status -> {
                                       if (status.waitingFor().isEmpty()) {

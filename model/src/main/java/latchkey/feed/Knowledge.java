@@ -1,14 +1,14 @@
 package latchkey.feed;
 
-import latchkey.wire.Feature;
-import latchkey.model.Device;
 import latchkey.model.Authority;
+import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.LocalLocks;
 import latchkey.model.Marks;
 import latchkey.model.Refusal;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**

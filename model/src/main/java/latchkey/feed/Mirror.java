@@ -1,12 +1,12 @@
 package latchkey.feed;
 
-import latchkey.model.Marks;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import latchkey.model.LocalLocks;
 import latchkey.model.Mark;
+import latchkey.model.Marks;
 import latchkey.model.Refused;
 import latchkey.model.Subject;
 import latchkey.wire.Codec;
@@ -131,10 +131,11 @@ public final class Mirror {
     assert freezes;
     if (index() == 0
         || Eras.of(last.index()) != Eras.of(index())
-|| Eras.mayHaveBegunAgain(index(), last.index())
+        || Eras.mayHaveBegunAgain(index(), last.index())
         || last.index() <= index()
         || (last.number() > 0
-            && (last.number() != collected.size() || collected.getFirst().index() != last.index()))) {
+            && (last.number() != collected.size()
+                || collected.getFirst().index() != last.index()))) {
       return false;
     }
     List<Page.Part> earlier = collected.subList(0, last.number());

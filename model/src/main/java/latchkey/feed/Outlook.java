@@ -1,6 +1,5 @@
 package latchkey.feed;
 
-import latchkey.model.Device;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -9,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Line;
 import latchkey.model.Marks;
@@ -116,7 +116,8 @@ public final class Outlook {
 
   /** Whether a later delta moves the device, or may give one of its boxes to another record. */
   boolean movesAnyBoxOf(Device device, long afterIndex) {
-    return moves(device.name(), afterIndex) || (!takenLengths.isEmpty() && !device.prefix().isHost());
+    return moves(device.name(), afterIndex)
+        || (!takenLengths.isEmpty() && !device.prefix().isHost());
   }
 
   /** The same as {@link #moves(String, long)} for a line's device, or for its box in a network. */

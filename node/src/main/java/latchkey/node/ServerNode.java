@@ -68,6 +68,9 @@ public final class ServerNode {
   /** A lease has twice this left while its witness renews it on time. */
   private static final long OVERDUE_LEASE_MS = 600;
 
+  /** A crowd then leaves its disk to the members for most of the time. */
+  private static final long BETWEEN_BASES_MS = 1000;
+
   private static final long TRIM_PERIOD_MS = 10_000;
 
   /** They take half a megabyte of the kernel's. */
@@ -257,13 +260,20 @@ public final class ServerNode {
     Executor writer =
         Executors.newSingleThreadExecutor(
             Priority.lowered(Thread.ofPlatform().daemon().name("snapshots").factory()));
+    var rewrites = Rewrites.spreadBy(node.around.random(), new CpuWait()::isShort);
     snapshots.follow(
         mirror,
         node.loop,
         node.config.settings().snapshotInterval(),
         writer,
-        Rewrites.spreadBy(node.around.random(), new CpuWait()::isShort));
+        CROWDED ? rewrites.inTurnsAt(this::turnAtTheDisk) : rewrites);
     return mirror;
+  }
+
+  private @Nullable Runnable turnAtTheDisk() {
+    return StartTurn.ifFree("base")
+        .<Runnable>map(turn -> () -> node.loop.schedule(BETWEEN_BASES_MS, turn::close))
+        .orElse(null);
   }
 
   /**

@@ -100,9 +100,7 @@ public final class Authorizer {
 
   /** Whether the device surely asks its next server after an error, and runs nothing. */
   public boolean hasNoFallback(Device device) {
-    Device now =
-        core.lease.wasEverGiven() ? core.knowledge().estate().devices().get(device.name()) : null;
-    return device.noFallback() && now != null && now.noFallback();
+    return core.lease.wasEverGiven() && core.knowledge().hasNoFallback(device);
   }
 
   public long permits() {

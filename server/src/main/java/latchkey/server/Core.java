@@ -18,6 +18,7 @@ import latchkey.directory.DirectoryClient;
 import latchkey.feed.Knowledge;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
+import latchkey.link.Link;
 import latchkey.model.Device;
 import latchkey.model.Keyring;
 import latchkey.model.Layout;
@@ -86,7 +87,9 @@ final class Core {
     turns = new Turns(loop);
     pressure = new Pressure(loop, portsOpen);
     pressure.watch(turns::backlogMs);
-    directory = new DirectoryClient(around);
+    Link toTheDirectory =
+        new HomeOnly(around, () -> oneOfACrowd && lease.standing() == Standing.CUT);
+    directory = new DirectoryClient(around, toTheDirectory);
     shards = new ConcurrentHashMap<>();
     userNames = new UserNames(this);
     distantLocks = new DistantLocks(this);

@@ -33,6 +33,9 @@ final class StandIns {
   /** Longer than one bad member may hold a shard up (P12). Only then are mints refused untried. */
   private static final long SURELY_SILENT_MS = 2500;
 
+  /** Each holds its client's connection, which the mints for this region need too. */
+  private static final int MOST_WAITING = 256;
+
   private static final long FORGET_AFTER_MS = 300_000;
 
   /** Hundreds of servers would keep dialling through a cut, and all get through at its end. */
@@ -44,7 +47,9 @@ final class StandIns {
     final long beganAtMs;
     volatile long wantedAtMs;
     volatile boolean surelySilent;
-    long mayWaitAtMs = Long.MIN_VALUE;
+    @Nullable CompletableFuture<?> nextProbe;
+    long probedAtMs = Long.MIN_VALUE / 2;
+    int waiting;
 
     Watch(long nowMs) {
       beganAtMs = nowMs;
@@ -133,13 +138,20 @@ final class StandIns {
     return completedFuture(Optional.empty());
   }
 
-  /** The probe that is out may have left before a heal. Only a few mints wait at a time. */
+  /** The probe that is out may have left before a heal, so mints share the next. */
   private CompletableFuture<Optional<StandIn>> ifItIsBack(Layout.Shard home, Watch watch) {
-    if (core.loop.monotonicMs() < watch.mayWaitAtMs) {
+    if (watch.waiting >= MOST_WAITING) {
       throw new Refused(Refusal.NO_STORE);
     }
-    watch.mayWaitAtMs = core.loop.monotonicMs() + BETWEEN_PROBES_MS;
-    return ask(home).thenApply(_ -> Optional.empty());
+    watch.waiting++;
+    if (watch.nextProbe == null) {
+      long nowMs = core.loop.monotonicMs();
+      long inMs = Math.max(0, watch.probedAtMs + BETWEEN_PROBES_MS - nowMs);
+      watch.probedAtMs = nowMs + inMs;
+      watch.nextProbe =
+          core.loop.after(inMs).thenRun(() -> watch.nextProbe = null).thenCompose(_ -> ask(home));
+    }
+    return watch.nextProbe.whenComplete((_, _) -> watch.waiting--).thenApply(_ -> Optional.empty());
   }
 
   private CompletableFuture<?> ask(Layout.Shard home) {

@@ -3,6 +3,7 @@ package latchkey.simulation;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.MINTED;
+import static latchkey.simulation.world.Outcome.NO_MAJORITY;
 import static latchkey.simulation.world.Outcome.NO_STORE;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
@@ -17,6 +18,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.TreeSet;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.Platform;
 import latchkey.model.Standing;
@@ -91,6 +93,36 @@ class CrowdHealTest {
     }
 
     assertThat(busySeconds).isLessThanOrEqualTo(knewTheLeader ? 15 : 0);
+  }
+
+  @InWorlds
+  void aChangeInACutDialsNoOtherRegionAndIsSavedAsSoonAsThatHeals(long seed) {
+    begin(seed);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(10));
+    long before = world.network().sentAbroadBy(server.machine());
+
+    assertThat(west.revoke(MONITOR)).isEqualTo(NO_MAJORITY);
+    assertThat(world.network().sentAbroadBy(server.machine())).isEqualTo(before);
+
+    world.heal();
+    assertThat(west.revoke(MONITOR)).isEqualTo(SAVED);
+  }
+
+  @InWorlds
+  void mintsThatComeTogetherJustAfterAHealAreAllTried(long seed) {
+    world = World.threeRegions(seed);
+    Client east = world.region(EAST);
+    var signedIn = east.signIn(BACKUP);
+    world.cutOff(WEST);
+    east.tryMint(signedIn, ROUTER);
+    world.runFor(ofSeconds(5));
+
+    world.heal();
+    var mints =
+        Stream.generate(() -> east.server().mintOrShed(signedIn, ROUTER)).limit(10).toList();
+
+    assertThat(mints).allSatisfy(it -> assertThat(it.awaitYes()).isEqualTo("ok"));
   }
 
   /** Gives how long after the heal the server had the marks. */

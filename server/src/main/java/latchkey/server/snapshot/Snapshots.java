@@ -36,6 +36,9 @@ public final class Snapshots {
   private static final Logger LOG = LoggerFactory.getLogger(Snapshots.class);
   private static final int MAX_UNWRITTEN_BYTES = 4 << 20;
 
+  /** With no base beside it. A start would fetch an image sooner than it replays more. */
+  private static final int MOST_BYTES_ALONE = 1 << 20;
+
   private final Storage storage;
   private final Seal seal;
   private final Counter failures;
@@ -119,24 +122,40 @@ public final class Snapshots {
   private void save(View view, Page.Deltas deltas, Rewrites rewrites, boolean cpuWasShort) {
     try {
       Plan plan = Plan.of(Span.allIn(storage), deltas);
-      if (plan.increment()) {
-        write(Span.increment(deltas.after(), deltas.reach()), view.level(), Stream.of(deltas));
-      }
-      if (plan.base() && rewrites.allow(intervalsPutOff++, plan.mendsAGap(), cpuWasShort)) {
-        intervalsPutOff = 0;
-        var image = new Image(view);
-        write(
-            Span.base(view.index()),
-            view.level(),
-            IntStream.range(0, image.partCount()).mapToObj(image::part));
-        for (Span old : Plan.surplus(Span.allIn(storage))) {
-          storage.delete(old.name());
+      Runnable endTurn =
+          plan.base() ? rewrites.turn(intervalsPutOff++, plan.mendsAGap(), cpuWasShort) : null;
+      try {
+        boolean slowsAStart =
+            plan.base()
+                && endTurn == null
+                && deltas.deltas().stream().mapToLong(it -> it.length).sum() > MOST_BYTES_ALONE;
+        if (plan.increment() && !slowsAStart) {
+          write(Span.increment(deltas.after(), deltas.reach()), view.level(), Stream.of(deltas));
+        }
+        if (endTurn != null) {
+          intervalsPutOff = 0;
+          writeBase(view);
+        }
+      } finally {
+        if (endTurn != null) {
+          endTurn.run();
         }
       }
     } catch (IOException e) {
       failed(e);
     } finally {
       writing = false;
+    }
+  }
+
+  private void writeBase(View view) throws IOException {
+    var image = new Image(view);
+    write(
+        Span.base(view.index()),
+        view.level(),
+        IntStream.range(0, image.partCount()).mapToObj(image::part));
+    for (Span old : Plan.surplus(Span.allIn(storage))) {
+      storage.delete(old.name());
     }
   }
 

@@ -142,6 +142,27 @@ class SnapshotsTest {
     assertThat(passed).hasValue(1 + Math.min(shortIntervals, 3 + Rewrites.MOST_INTERVALS_FOR_CPU));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 100})
+  void aBaseWaitsForTheDiskButNotForEver(int takenIntervals) {
+    var ended = new AtomicInteger();
+    var asked = new AtomicInteger();
+    rewrites =
+        Rewrites.AT_ONCE.inTurnsAt(
+            () -> asked.getAndIncrement() < takenIntervals ? null : ended::incrementAndGet);
+    start(storage);
+    mirror.jumpTo(mirror.next(revocations(1)).view());
+
+    for (int i = 0; i < Math.min(takenIntervals, Rewrites.MOST_INTERVALS_FOR_THE_DISK); i++) {
+      intervalPasses();
+      assertThat(hasABase()).isFalse();
+    }
+    intervalPasses();
+
+    assertThat(hasABase()).isTrue();
+    assertThat(ended).hasValue(takenIntervals < Rewrites.MOST_INTERVALS_FOR_THE_DISK ? 1 : 0);
+  }
+
   private boolean hasABase() {
     return storage.files.keySet().stream().anyMatch(name -> name.startsWith("base"));
   }
