@@ -16,12 +16,14 @@ import latchkey.model.Drains;
 import latchkey.model.Layout;
 import latchkey.runtime.Gate;
 import latchkey.runtime.Loop;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How a shard's leader brings in the devices that a drain gives it. It has the directory begin a
- * step, fetches and commits the parcels, and has the directory go on. A step's devices have no home
- * until they arrive, so none begins unless its sender has just answered.
+ * step, fetches and commits the parcels, releases their sender, and has the directory go on. A
+ * step's devices take no login until they arrive, so none begins unless its sender has just
+ * answered.
  *
  * <p>It keeps nothing that a new leader would need. Everything here runs on the loop.
  */
@@ -116,9 +118,18 @@ final class DrainImporter {
       CompletableFuture<?> ready =
           hasMore ? shards.apply(drain.senderOf(next)).loss() : completedFuture(true);
       afterwards(
-          ready.thenCompose(_ -> directory.advance(news)).thenRun(() -> told = news),
+          CompletableFuture.allOf(ready, release(drain))
+              .thenCompose(_ -> directory.advance(news))
+              .thenRun(() -> told = news),
           () -> reporting = false);
     }
+  }
+
+  /** A sender that is cut off goes on with the step's shells, so the step is not done till then. */
+  private CompletableFuture<?> release(Drain drain) {
+    return drain.begun() > drain.done() && Feature.READS_AT_THE_SENDER.isOnAt(state.level())
+        ? shards.apply(drain.senderOf(drain.done())).release(drain)
+        : completedFuture(true);
   }
 
   private static <T> CompletableFuture<Void> allOf(List<CompletableFuture<T>> all) {

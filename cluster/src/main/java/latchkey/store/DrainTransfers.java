@@ -13,8 +13,10 @@ import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Drain;
 import latchkey.model.Growth;
+import latchkey.model.Growths;
 import latchkey.model.Layout;
 import latchkey.model.Line;
+import latchkey.model.LineKind;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.store.logins.Entry;
@@ -34,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 final class DrainTransfers {
   private static final Codec<Parcel> PARCELS = Codec.of(Parcel.class);
   private static final Codec<Receipt> RECEIPTS = Codec.of(Receipt.class);
-  private static final Growth.Step NO_STEP = new Growth.Step(0, -1);
 
   /** This many of the parcels that left at this time, in this step of this drain, are here. */
   private record Receipt(long drain, int step, long leftAtMs, int parcels, boolean whole) {
@@ -54,6 +55,12 @@ final class DrainTransfers {
   private @Nullable NamedLines outgoingLines;
 
   private Receipt received = new Receipt(0, 0, 0, 0, false);
+
+  /** Until the receiver releases it. No line of the step is closed before that, even in a cut. */
+  private boolean answersForOutgoing;
+
+  /** When it last learnt of a drain's progress, or of its own region's growth; or 0. */
+  private long movedAtMs;
 
   /** The index at which the last step that left this shard began. */
   private long leftAtIndex;
@@ -91,44 +98,26 @@ final class DrainTransfers {
     return mirror.view().drains().of(region) != null && !keeps(region, line.device());
   }
 
-  /** Where a drain would have taken this request's token, if it was once here; or null. */
-  Tokens.@Nullable Forwarded likelyWayOf(StoreCommand.Redeem redeem) {
-    int region = regionOf(redeem.line());
-    Layout.Shard home =
-        isElsewhere(redeem.line())
-            ? layout().homeIn(region, redeem.device())
-            : layout().shardIn(lostHostOf(region).orElse(shard.region()), redeem.device());
-    return home.region() == shard.region()
-        ? null
-        : new Tokens.Forwarded(redeem.hash(), home.number(), NO_STEP, 0, Optional.of(home));
-  }
-
-  /** The region whose loss has sent this one's devices back, with nothing handed over. */
-  private Optional<Integer> lostHostOf(int region) {
-    Drain own = mirror.view().drains().of(region);
-    return mirror.view().drains().all().stream()
-        .filter(
-            it ->
-                own != null && it.isLost() && it.region() != region && it.lostAt() == own.splitAt())
-        .map(Drain::region)
-        .findFirst();
-  }
-
-  /** This shard, which last restarted in doubt then, may lack what it knew before this time. */
-  long forgotAtMs(long restartedAtMs) {
-    return Math.max(restartedAtMs, named().terms().loss().lastEndOfTokensMs());
+  /**
+   * Whether it may have forgotten a token that another shard still knows. That takes both a loss of
+   * state and a move since this time.
+   */
+  boolean mayHaveForgottenAMove(long restartedAtMs, long sinceMs) {
+    return movedAtMs != 0 && movedAtMs > sinceMs && life(restartedAtMs).sinceMs() > sinceMs;
   }
 
   Life life(long restartedAtMs) {
-    return new Life(forgotAtMs(restartedAtMs));
+    return new Life(Math.max(restartedAtMs, named().terms().loss().lastEndOfTokensMs()));
   }
 
   /**
    * A yes for a line that has left in the step under way. The receiver may have given its port to a
-   * newer login, so any later mark that may have hit such a one ends it.
+   * newer login, so any later mark that may have hit such a one ends it, and so does any logout.
    */
   Optional<LineSummary> yesForOutgoing(Line line, View by, long nowMs) {
-    if (outgoing.isEmpty() || !isCarried(line)) {
+    if (!answersForOutgoing
+        || !isCarried(line)
+        || (line.kind() == LineKind.OWN_PORT && by.marks().hasALogoutOf(line.user()))) {
       return Optional.empty();
     }
     if (outgoingLines == null) {
@@ -216,9 +205,23 @@ final class DrainTransfers {
     return outgoing.get(number);
   }
 
+  /** The receiver has all of the step that began at this index. */
+  void release(long beganAt) {
+    answersForOutgoing &= beganAt != leftAtIndex;
+  }
+
   /** Call it whenever the mirror has moved on from this view. */
   void follow(View before, long nowMs) {
-    if (before.drains().equals(mirror.view().drains())) {
+    Growths now = mirror.view().growths();
+    if (before.growths().equals(now)) {
+      return;
+    }
+    boolean drained = !before.drains().equals(now.drains());
+    if (Feature.RECEIPTS_THAT_FOLLOW.isOnAt(mirror.level())
+        && (drained || !before.growths().in(shard.region()).equals(now.in(shard.region())))) {
+      movedAtMs = nowMs;
+    }
+    if (!drained) {
       return;
     }
     Drain wasMoving = before.drains().moving();
@@ -273,18 +276,23 @@ final class DrainTransfers {
     return FrozenPart.all(
         FrozenPart.ofLongs(leftAtIndex),
         FrozenPart.of(RECEIPTS, List.of(received)),
-        FrozenPart.of(PARCELS, outgoing));
+        FrozenPart.of(PARCELS, outgoing),
+        FrozenPart.ofLongs(answersForOutgoing ? 1 : 0).onlyWith(Feature.READS_AT_THE_SENDER),
+        FrozenPart.ofLongs(movedAtMs).onlyWith(Feature.RECEIPTS_THAT_FOLLOW));
   }
 
   void restore(DataInputStream in) throws IOException {
     leftAtIndex = in.readLong();
     received = RECEIPTS.readAll(in).getFirst();
     hold(PARCELS.readAll(in));
+    answersForOutgoing = Feature.READS_AT_THE_SENDER.isOnAt(mirror.level()) && in.readLong() != 0;
+    movedAtMs = Feature.RECEIPTS_THAT_FOLLOW.isOnAt(mirror.level()) ? in.readLong() : 0;
   }
 
   private void hold(List<Parcel> parcels) {
     outgoing = parcels;
     outgoingLines = null;
+    answersForOutgoing = !parcels.isEmpty() && Feature.READS_AT_THE_SENDER.isOnAt(mirror.level());
   }
 
   /** Logins whose step was called off go back in the book. Its tokens may have been spent. */

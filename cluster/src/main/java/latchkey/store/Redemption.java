@@ -17,7 +17,7 @@ import latchkey.wire.Since;
  * @param attributes those that came with the request that opened the login
  * @param deposited whether the shard holds the login's audit record
  * @param origin for a login over RADIUS, what follows the token's id in its Class
- * @param mayBeForgotten the shard has no such token, but has lately lost state
+ * @param mayBeForgotten the shard has no such token, but has lately lost state beside a move
  */
 public record Redemption(
     Optional<Refusal> refusal,

@@ -220,6 +220,10 @@ public final class StoreClient {
     return group.call(() -> request, Parcel.class, Lane.BULK, POLL_TIMEOUT_MS);
   }
 
+  CompletableFuture<Done> release(Drain drain) {
+    return group.call(new StoreRequest.ReleaseStep(drain.movedAt()), Done.class, READ_TIMEOUT_MS);
+  }
+
   CompletableFuture<Redemption> forward(StoreRequest.ForwardAbroad request) {
     return group.call(request, Redemption.class, READ_TIMEOUT_MS);
   }

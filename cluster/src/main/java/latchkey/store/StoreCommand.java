@@ -355,4 +355,8 @@ public sealed interface StoreCommand {
    */
   @Since(6)
   record NoteClose(String device) implements FromServer {}
+
+  /** The receiver has all of the drain's step that began at this index. Gives {@link Done}. */
+  @Since(6)
+  record Release(long beganAt) implements StoreCommand {}
 }

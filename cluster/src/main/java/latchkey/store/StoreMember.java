@@ -184,6 +184,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.Bequeath _,
           StoreRequest.ReadLoss _,
           StoreRequest.FetchDrained _,
+          StoreRequest.ReleaseStep _,
           StoreRequest.ForwardAbroad _ ->
           caller.kind() == Identity.Kind.STORE;
       case StoreRequest.FetchParcel _, StoreRequest.Forward _ ->
@@ -265,6 +266,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreRequest.ReadLoss() -> onceChecked(state.transfers::loss);
       case StoreRequest.FetchDrained(long markIndex, int number) ->
           atIndex(markIndex, () -> completedFuture(state.drains.parcel(markIndex, number)));
+      case StoreRequest.ReleaseStep(long markIndex) ->
+          atIndex(markIndex, () -> replica.submit(new StoreCommand.Release(markIndex)));
       case StoreRequest.Forward forward ->
           forwarded(forward, () -> state.transfers.hasReceived(forward.step()), 0);
       case StoreRequest.ForwardAbroad(StoreRequest.Forward forward, int crossings) ->
@@ -432,9 +435,10 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
             answer ->
                 answer instanceof Tokens.Forwarded to
                     ? forward(markIndex, redeem, to, crossings)
-                    : isNotFound(answer) && mayHaveForgottenTokens()
-                        ? askWhereItMayBe(markIndex, redeem, crossings)
-                        : completedFuture(answer));
+                    : completedFuture(
+                        isNotFound(answer) && mayHaveForgottenAMove()
+                            ? Redemption.unknownOrForgotten()
+                            : answer));
   }
 
   /** Levels 2 and 3 end no token when they go on from disks that may be old. */
@@ -461,20 +465,10 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     return answer instanceof Redemption it && !it.isFound() && !it.hasMovedOn();
   }
 
-  private boolean mayHaveForgottenTokens() {
+  private boolean mayHaveForgottenAMove() {
     long keptForMs = around.settings().tokenLifetime().toMillis() + Tokens.FORWARDING_MS;
-    return Feature.RECEIPTS_THAT_FOLLOW.isOnAt(state.mirror.level())
-        && !state.mirror.view().drains().all().isEmpty()
-        && state.drains.forgotAtMs(state.outages.restartedAtMs()) > replica.nowMs() - keptForMs;
-  }
-
-  /** A refusal is final, and this shard may have lost its note of where a drain took the token. */
-  private CompletableFuture<Decision> askWhereItMayBe(
-      long markIndex, StoreCommand.Redeem redeem, int crossings) {
-    Tokens.Forwarded way = state.drains.likelyWayOf(redeem);
-    return way == null
-        ? completedFuture(Redemption.unknownOrForgotten())
-        : forward(markIndex, redeem, way, crossings);
+    return state.drains.mayHaveForgottenAMove(
+        state.outages.restartedAtMs(), replica.nowMs() - keptForMs);
   }
 
   /**

@@ -160,4 +160,8 @@ sealed interface StoreRequest {
   /** Gives {@link Done}. From a directory member, to any member of a witness. */
   @Since(6)
   record Hand(List<Page> pages) implements StoreRequest {}
+
+  /** Gives {@link Done}, once the sender answers no more for the step that began at this index. */
+  @Since(6)
+  record ReleaseStep(long markIndex) implements StoreRequest {}
 }

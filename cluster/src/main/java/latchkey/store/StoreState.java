@@ -199,6 +199,7 @@ final class StoreState implements StateMachine<StoreCommand> {
           done(() -> transfers.receive(parcel, outages.restartedAtMs(), nowMs));
       case StoreCommand.Arrive(long drain, Parcel parcel) ->
           done(() -> drains.receive(drain, parcel, outages.restartedAtMs(), nowMs));
+      case StoreCommand.Release(long beganAt) -> done(() -> drains.release(beganAt));
       case StoreCommand.SenderLost(Loss loss) -> done(() -> transfers.allowFor(loss, nowMs));
 
       case StoreCommand.NoteClose _ -> done(() -> closedAtMs = Math.max(nowMs, closedAtMs + 1));

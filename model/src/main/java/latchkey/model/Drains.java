@@ -80,6 +80,11 @@ public record Drains(List<Drain> all) {
     return all.stream().mapToLong(it -> Math.max(it.id(), it.lostAt())).max().orElse(0);
   }
 
+  /** The index of the newest order or step. */
+  public long changedAt() {
+    return all.stream().mapToLong(it -> Math.max(it.movedAt(), it.lostAt())).max().orElse(0);
+  }
+
   public long newestSplit() {
     return all.stream().mapToLong(Drain::splitAt).max().orElse(0);
   }

@@ -50,14 +50,11 @@ final class LoginSearch {
     var _ =
         core.failingAfter(RECEIVER_FIRST_MS, Refusal.NO_STORE, atHome.copy())
             .exceptionallyCompose(
-                // In a cut or a catch-up, the step may be done, and the line closed since.
                 _ ->
-                    core.lease.standing() == Standing.CURRENT && core.knowledge().isWhole()
-                        ? core.failingAfter(
-                            Core.DEVICE_PATIENCE_MS - RECEIVER_FIRST_MS,
-                            Refusal.NO_STORE,
-                            reads.apply(drain.senderOf(drain.done())).read(line))
-                        : atHome)
+                    core.failingAfter(
+                        Core.DEVICE_PATIENCE_MS - RECEIVER_FIRST_MS,
+                        Refusal.NO_STORE,
+                        reads.apply(drain.senderOf(drain.done())).read(line)))
             .thenAccept(first::complete)
             .exceptionallyCompose(_ -> atHome.thenAccept(first::complete))
             .whenComplete(

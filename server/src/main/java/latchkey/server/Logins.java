@@ -231,22 +231,23 @@ public final class Logins {
         });
   }
 
-  /** Whether a growth or a drain may have taken a token for this line to another shard. */
-  private boolean mayHaveMoved(Line line) {
+  /** What a shard must have reached to know of each drain that could concern the line, or 0. */
+  private long drainedAt(Line line) {
     Layout layout = core.around.layout();
     Device device = core.view().estate().devices().get(line.device());
-    return !layout.growths().all().isEmpty()
-        || ((device == null || line.mayBeKeptAnywhere())
-            ? !layout.drains().all().isEmpty()
-            : layout.drains().of(layout.regionOf(device, line)) != null);
+    boolean concerned =
+        device == null
+            || line.mayBeKeptAnywhere()
+            || layout.drains().of(layout.regionOf(device, line)) != null;
+    return concerned ? layout.drains().changedAt() : 0;
   }
 
-  /** A server that may not serve opens no login, so the shard needs its index only for moves. */
+  /** A server that may not serve opens no login, so the shard may lack all its index but drains. */
   private CompletableFuture<Redemption> decide(
       StoreCommand.Redeem redeem, StoreClient shard, long startMs, long deadlineMs) {
     var decision =
         shard.prepare(
-            redeem.standing().serves() || mayHaveMoved(redeem.line()) ? core.mirror.index() : 0,
+            redeem.standing().serves() ? core.mirror.index() : drainedAt(redeem.line()),
             () -> redeem,
             Redemption.class,
             Turns.Rank.REDEMPTION.place(),

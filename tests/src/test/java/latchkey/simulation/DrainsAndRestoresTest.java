@@ -153,6 +153,74 @@ class DrainsAndRestoresTest {
     assertThat(west.redeem(shell)).isEqualTo(ACCEPTED);
   }
 
+  @InWorlds
+  void aSecondDrainChangesNoAnswerThatARestoredRegionHadLost(long seed) {
+    begin(seed);
+    storesOf(WEST).forEach(Member::backUp);
+    Shell shell = west.connect(west.signIn(BACKUP), ROUTER);
+    admin.move(WEST, EAST);
+    assertThat(west.redeem(shell)).isEqualTo(ACCEPTED);
+    admin.move(WEST, WEST);
+    restore(WEST);
+
+    assertThat(west.redeem(shell)).isEqualTo(ACCEPTED);
+    world.cutOff(EAST);
+    assertThat(west.redeem(shell)).isEqualTo(NO_STORE);
+    world.heal();
+    world.runFor(ofSeconds(10));
+    admin.move(WEST, EAST);
+    assertThat(west.redeem(shell)).isEqualTo(ACCEPTED);
+  }
+
+  @InWorlds
+  void longAfterADrainARestoredRegionRefusesByItself(long seed) {
+    begin(seed);
+    admin.move(WEST, EAST);
+    admin.move(WEST, WEST);
+    world.runFor(ofSeconds(190));
+    storesOf(WEST).forEach(Member::backUp);
+    Shell shell = west.logIn(BACKUP, ROUTER);
+    assertThat(west.revoke(DEPLOY)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    restoreInACut();
+
+    assertThat(west.redeem(shell)).isEqualTo(UNKNOWN_TOKEN);
+  }
+
+  @InWorlds
+  void aShardThatIsRestoredInACutFindsWhatAGrowthTookFromIt(long seed) {
+    world = World.withSpareShards(seed, 2);
+    admin = new Maintenance(world);
+    west = world.region(WEST);
+    List<Device> devices = admin.addManyDevices().subList(0, 40);
+    List<Member> witness = world.witness(WEST);
+    witness.forEach(Member::backUp);
+    var signIn = west.signIn(BACKUP);
+    List<Shell> shells = devices.stream().map(it -> west.connect(signIn, it)).toList();
+    west.server().growTo(WEST, world.mostShardsIn(WEST)).awaitYes();
+    world.runUntil(() -> west.server().view().growths().isAtRest());
+    world.runFor(ofSeconds(1));
+    assertThat(shells).map(west::redeem).containsOnly(ACCEPTED);
+
+    world.cutOff(WEST);
+    world.directory().get(WEST.number()).cutPower();
+    admin.restore(witness);
+
+    var resends = shells.stream().map(it -> it.redeemAt(west.server())).toList();
+    for (int at = 0; at < devices.size(); at++) {
+      boolean lost = world.grownLayout().homeOf(devices.get(at)).isWitness();
+      assertThat(resends.get(at).await()).isEqualTo(lost ? UNKNOWN_TOKEN : ACCEPTED);
+    }
+  }
+
+  /** With its directory member down, the region's store stays behind its servers. */
+  private void restoreInACut() {
+    world.cutOff(WEST);
+    world.directory().get(WEST.number()).cutPower();
+    restore(WEST);
+  }
+
   private void begin(long seed) {
     world = World.threeRegions(seed, Map.of("token_lifetime", "60s"));
     admin = new Maintenance(world);

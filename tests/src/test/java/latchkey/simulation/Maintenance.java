@@ -3,6 +3,7 @@ package latchkey.simulation;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Region.CENTRAL;
+import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +19,7 @@ import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
+import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 
 /** What the scenarios of drains have an admin do, from the central region. */
@@ -58,6 +60,34 @@ record Maintenance(World world) {
     world.cutOff(cut);
     world.runFor(ofSeconds(10));
     assertThat(isUnderWay(device, CENTRAL)).isTrue();
+  }
+
+  /** Drains the west, and cuts it off after this device has left it and before it has arrived. */
+  void cutTheSenderOnceItHasPacked(Device device) {
+    begin(WEST, EAST);
+    world.runUntil(() -> Region.ALL.stream().anyMatch(it -> isUnderWay(device, it)));
+    storesOf(EAST).forEach(Node::kill);
+    world.runUntil(() -> isUnderWay(device, WEST));
+    world.cutOff(WEST);
+    storesOf(EAST).forEach(Node::start);
+    world.runFor(ofSeconds(30));
+  }
+
+  /** Drains the west until the east has this shell's line, and has yet to release the west. */
+  void moveUntilItHasArrived(Shell shell) {
+    begin(WEST, EAST);
+    world.runUntil(() -> isUnderWay(shell.mint().device(), EAST));
+    shell.runAt(world.server(EAST, 1).server(), "show version").awaitYes();
+  }
+
+  /** The same, and then cuts a region off. The release is lost with the west's processes. */
+  void cutBeforeTheRelease(Shell shell, Region cut) {
+    moveUntilItHasArrived(shell);
+    storesOf(WEST).forEach(Node::kill);
+    world.cutOff(cut);
+    world.runFor(ofSeconds(2));
+    storesOf(WEST).forEach(Node::start);
+    world.runFor(ofSeconds(25));
   }
 
   void finish() {

@@ -28,6 +28,11 @@ class RandomRunsTest {
     assertThat(Seeds.run(RandomRun.Mode.GROWING, 1, 8, 4).failures()).isEmpty();
   }
 
+  @Test
+  void soItDoesInRunsThatAllDrainRegions() {
+    assertThat(Seeds.run(RandomRun.Mode.DRAINING, 1, 16, 4).failures()).isEmpty();
+  }
+
   @InWorlds
   void aSeedReplaysExactly(long seed) {
     RandomRun first = new RandomRun(seed).run();

@@ -1,7 +1,10 @@
 package latchkey.simulation;
 
 import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.ACCEPTED;
 import static latchkey.simulation.world.Outcome.ALREADY_USED;
+import static latchkey.simulation.world.Outcome.CONFLICT;
+import static latchkey.simulation.world.Outcome.NO_STORE;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.SAVED;
@@ -14,10 +17,15 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.BiFunction;
 import latchkey.model.Device;
 import latchkey.model.Platform;
+import latchkey.server.SignIns.SignedIn;
 import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Holder;
+import latchkey.simulation.world.Listing;
 import latchkey.simulation.world.Node;
+import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Shell;
@@ -82,43 +90,93 @@ class StalledStepTest {
 
   @InWorlds
   void itsOlderLoginRevivesNoShellThatTheReceiverLetOntoThePort(long seed) {
+    endOnATakenPort(seed, (at, who) -> at.revoke(who.signIn().subject()));
+  }
+
+  @InWorlds
+  void norOneThatHasLoggedOut(long seed) {
+    endOnATakenPort(seed, (at, who) -> new Holder(at.server(), who).logOut());
+  }
+
+  @InWorlds
+  void soDoesASenderThatIsCutOffItself(long seed) {
+    var world = World.threeRegions(seed);
+    Client west = world.region(WEST);
+    Shell good = west.logIn(BACKUP, ROUTER);
+    Shell revoked = west.logIn(DEPLOY, ROUTER);
+    assertThat(west.revoke(revoked)).isEqualTo(SAVED);
+
+    new Maintenance(world).cutTheSenderOnceItHasPacked(ROUTER);
+
+    assertThat(west.run(good, COMMAND)).isEqualTo(PERMITTED);
+    assertThat(west.run(revoked, COMMAND).isYes()).isFalse();
+  }
+
+  @InWorlds
+  void noLineIsClosedWhileACutSenderMayServeIt(long seed) {
+    var world = World.threeRegions(seed);
+    var admin = new Maintenance(world);
+    Client west = world.region(WEST);
+    Client east = world.region(EAST);
+    Shell shell = west.logIn(BACKUP, ROUTER);
+    Listing listed = Listing.of(shell.login(), east.server());
+    listed.attempt().awaitYes();
+    admin.cutBeforeTheRelease(shell, WEST);
+
+    assertThat(listed.closeAt(east.server()).await()).isIn(CONFLICT, NO_STORE);
+    assertThat(Region.ALL).map(it -> world.region(it).run(shell, COMMAND)).containsOnly(PERMITTED);
+
+    world.heal();
+    admin.finish();
+    assertThat(east.closeLineOf(shell).isYes()).isTrue();
+  }
+
+  @InWorlds
+  void aSenderThatWasReleasedLeavesTheShellsToTheReceiver(long seed) {
+    var world = World.threeRegions(seed);
+    var admin = new Maintenance(world);
+    Client west = world.region(WEST);
+    Shell shell = west.logIn(BACKUP, ROUTER);
+    admin.moveUntilItHasArrived(shell);
+    world.directory().forEach(Node::kill);
+    world.runFor(ofSeconds(5));
+    world.cutOff(WEST);
+    world.directory().forEach(Node::start);
+    world.runFor(ofSeconds(30));
+
+    assertThat(admin.isUnderWay(ROUTER, WEST)).isTrue();
+    assertThat(world.region(EAST).run(shell, COMMAND)).isEqualTo(PERMITTED);
+    assertThat(west.run(shell, COMMAND)).isEqualTo(NO_STORE);
+  }
+
+  @Test
+  @KnownIssue
+  void someRegionTakesTheStepsTokensWhileTheSenderIsCutOff() {
+    var world = World.threeRegions(1);
+    Client west = world.region(WEST);
+    Shell unspent = west.connect(west.signIn(BACKUP), ROUTER);
+
+    new Maintenance(world).cutTheSenderOnceItHasPacked(ROUTER);
+
+    assertThat(Region.ALL).map(it -> world.region(it).redeem(unspent)).contains(ACCEPTED);
+  }
+
+  /** The receiver takes a login, and is cut off before it has released the sender. */
+  private static void endOnATakenPort(long seed, BiFunction<Client, SignedIn, Outcome> ending) {
     var world = World.threeRegions(seed);
     var admin = new Maintenance(world);
     Client west = world.region(WEST);
     Client east = world.region(EAST);
     west.open(west.connect(west.signIn(BACKUP), ROUTER, "tty0")).close();
-    var thief = east.signIn(BACKUP);
-    admin.begin(WEST, EAST);
-    world.runUntil(() -> admin.isUnderWay(ROUTER, EAST) && admin.isUnderWay(ROUTER, WEST));
-    world.directory().forEach(Node::kill);
-    world.runFor(ofSeconds(5));
-    Shell stolen = east.open(east.connect(thief, ROUTER, "tty0"));
-    world.cutOff(EAST);
-    world.directory().forEach(Node::start);
-    world.runFor(ofSeconds(15));
+    var other = east.signIn(BACKUP);
+    admin.cutBeforeTheRelease(west.logIn(DEPLOY, ROUTER), EAST);
+    Shell ended = east.open(east.connect(other, ROUTER, "tty0"));
+    assertThat(west.run(ended, COMMAND)).isEqualTo(PERMITTED);
 
-    assertThat(west.revoke(thief.signIn().subject())).isEqualTo(SAVED);
+    assertThat(ending.apply(west, other)).isEqualTo(SAVED);
     world.runFor(ofSeconds(2));
 
-    assertThat(west.run(stolen, COMMAND).isYes()).isFalse();
-  }
-
-  @Test
-  @KnownIssue
-  void someRegionServesTheStepsShellsWhileTheSenderIsCutOff() {
-    var world = World.threeRegions(1);
-    var admin = new Maintenance(world);
-    Shell shell = world.region(WEST).logIn(BACKUP, ROUTER);
-    admin.begin(WEST, EAST);
-    world.runUntil(() -> Region.ALL.stream().anyMatch(it -> admin.isUnderWay(ROUTER, it)));
-    admin.storesOf(EAST).forEach(Node::kill);
-    world.runUntil(() -> admin.isUnderWay(ROUTER, WEST));
-
-    world.cutOff(WEST);
-    admin.storesOf(EAST).forEach(Node::start);
-    world.runFor(ofSeconds(30));
-
-    assertThat(Region.ALL).map(it -> world.region(it).run(shell, COMMAND)).contains(PERMITTED);
+    assertThat(west.run(ended, COMMAND).isYes()).isFalse();
   }
 
   private void logInMeanwhile(long seed, Platform platform, Region to, Region cut, Region through) {

@@ -29,10 +29,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each fault hits each side in each phase of a drain's step. */
 class StepFaultsTest {
+  private static final String COMMAND = "show version";
+  private static final int PAST_THE_CACHE_S = 25;
+
   enum Phase {
     ORDERED,
     BEGUN,
     ARRIVED,
+    RELEASED,
     DONE
   }
 
@@ -55,7 +59,7 @@ class StepFaultsTest {
 
   @ParameterizedTest
   @MethodSource("cases")
-  void noTokenWorksTwiceAndOnlyLostDisksChangeAnAnswer(Phase phase, Fault fault, Region side) {
+  void shellsKeepAHomeAndTokensKeepTheirOneAnswer(Phase phase, Fault fault, Region side) {
     var world = World.threeRegions(1, Map.of("token_lifetime", "10m"));
     var admin = new Maintenance(world);
     Client central = world.region(CENTRAL);
@@ -63,13 +67,15 @@ class StepFaultsTest {
     Shell spent = central.connect(central.signIn(BACKUP), ROUTER);
     Shell unspent = central.connect(central.signIn(BACKUP), ROUTER);
     stores.forEach(Member::backUp);
-    reach(phase, admin);
-    if (phase == Phase.ARRIVED || phase == Phase.DONE) {
+    Shell open = central.logIn(BACKUP, ROUTER);
+    reach(phase, admin, open);
+    if (phase == Phase.RELEASED || phase == Phase.DONE) {
       assertThat(central.redeem(spent)).isEqualTo(ACCEPTED);
     } else {
       spent.redeemAt(central.server());
     }
 
+    List<Shell> shells = List.of(open, spent, unspent);
     switch (fault) {
       case CUT -> world.cutOff(side);
       case KILL -> stores.forEach(Node::kill);
@@ -77,40 +83,51 @@ class StepFaultsTest {
       case WIPE -> admin.wipe(side);
     }
     world.directory().forEach(Node::start);
-    Region.ALL.forEach(
-        it -> List.of(spent, unspent).forEach(shell -> shell.redeemAt(world.region(it).server())));
-    world.runFor(ofSeconds(5));
+    Region.ALL.forEach(it -> shells.forEach(shell -> shell.redeemAt(world.region(it).server())));
+    world.runFor(ofSeconds(fault == Fault.CUT ? PAST_THE_CACHE_S : 5));
+    if (fault == Fault.CUT) {
+      assertThat(Region.ALL).map(it -> world.region(it).run(open, COMMAND)).contains(PERMITTED);
+    }
     world.heal();
     stores.forEach(Node::start);
     admin.finish();
     world.runFor(ofSeconds(5));
 
-    for (Shell shell : List.of(spent, unspent)) {
+    for (Shell shell : shells) {
       Outcome last = central.redeem(shell);
       List<Outcome> answers =
           shell.login().copies.stream().map(Attempt::outcome).filter(Outcome::isDecided).toList();
-      if (fault == Fault.CUT || fault == Fault.KILL || last == ACCEPTED) {
+      boolean copied = side == EAST || phase.compareTo(Phase.ARRIVED) >= 0;
+      boolean onADisk =
+          fault == Fault.CUT
+              || fault == Fault.KILL
+              || (shell == open && copied)
+              || (shell == spent && side == WEST && phase.compareTo(Phase.RELEASED) >= 0);
+      if (onADisk || last == ACCEPTED) {
         assertThat(answers).containsOnly(ACCEPTED);
       }
       assertThat(central.redeem(central.reuse(shell))).isIn(ALREADY_USED, UNKNOWN_TOKEN);
       if (fault == Fault.CUT || fault == Fault.KILL) {
-        assertThat(shell.run("show version")).isEqualTo(PERMITTED);
+        assertThat(shell.run(COMMAND)).isEqualTo(PERMITTED);
       }
     }
   }
 
-  private static void reach(Phase phase, Maintenance admin) {
+  private static void reach(Phase phase, Maintenance admin, Shell open) {
     World world = admin.world();
-    admin.begin(WEST, EAST);
     switch (phase) {
-      case ORDERED -> {}
-      case BEGUN -> world.runUntil(() -> admin.isUnderWay(ROUTER, WEST));
-      case ARRIVED -> {
-        world.runUntil(() -> admin.isUnderWay(ROUTER, WEST) && admin.isUnderWay(ROUTER, EAST));
+      case ORDERED -> admin.begin(WEST, EAST);
+      case BEGUN -> {
+        admin.begin(WEST, EAST);
+        world.runUntil(() -> admin.isUnderWay(ROUTER, WEST));
+      }
+      case ARRIVED -> admin.moveUntilItHasArrived(open);
+      case RELEASED -> {
+        admin.moveUntilItHasArrived(open);
         world.directory().forEach(Node::kill);
         world.runFor(ofSeconds(5));
       }
-      case DONE -> admin.finish();
+      case DONE -> admin.move(WEST, EAST);
     }
   }
 }

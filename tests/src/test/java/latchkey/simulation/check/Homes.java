@@ -32,6 +32,11 @@ record Homes(World world) {
         .collect(Collectors.toSet());
   }
 
+  boolean anyDrainBy(long index) {
+    var newest = world.history().drains.floorEntry(index);
+    return newest != null && !newest.getValue().all().isEmpty();
+  }
+
   /** Whether their home was called lost between these views, so that nothing was handed over. */
   boolean split(String region, Span views) {
     return world.history().drains.values().stream()

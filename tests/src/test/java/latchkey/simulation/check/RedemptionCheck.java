@@ -35,14 +35,40 @@ record RedemptionCheck(
     }
   }
 
-  /** A receipt stays where its token was spent, and a lost region hands no token over. */
+  /** A lost region hands no token over. */
   private void checkServed(Attempt<?> copy, Login login) {
     Span since = judge.views(login.mint().attempt()).through(judge.views(copy));
-    if (judge.homes().of(login.mint().holder(), since).size() == 1) {
+    if (!judge.homes().split(login.mint().holder(), since)
+        && !mayNeedAnotherRegionsWord(copy, login, since)) {
       judge.served(copy, login);
     } else if (copy.outcome() != Outcome.UNKNOWN_BOX) {
       judge.servedInPeace(copy, login);
     }
+  }
+
+  /**
+   * A shard cannot tell a token that is gone from one that another region has. So it refuses
+   * neither by itself if the token was minted there, or if it has lost state beside a drain.
+   */
+  private boolean mayNeedAnotherRegionsWord(Attempt<?> copy, Login login, Span since) {
+    History.Mint mint = login.mint();
+    long byMs = Math.min(copy.endedMs(), judge.world().scheduler().nowMs());
+    var outages = new Outages(judge);
+    boolean gone =
+        byMs >= forgottenFromMs(login)
+            || outages.mayDoubt(login, byMs)
+            || outages.mayLose(login, byMs);
+    return gone
+        && (judge.homes().of(mint.holder(), since).size() > 1
+            || (judge.homes().anyDrainBy(since.to()) && outages.mayDoubt(login.box(), byMs)));
+  }
+
+  /** An unspent token is kept until it expires, and an accepted one for its receipt's life. */
+  private long forgottenFromMs(Login login) {
+    long lifetimeMs = judge.world().settings().tokenLifetime().toMillis();
+    long expiryMs = login.mint().attempt().beganMs() + lifetimeMs - SLACK_MS;
+    var first = login.firstDecided();
+    return first != null && first.outcome().isYes() ? login.firstSentMs() + RECEIPT_MS : expiryMs;
   }
 
   private void checkSingleUse(Login login, Attempt<Redemption> first) {
