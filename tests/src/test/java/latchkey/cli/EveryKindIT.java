@@ -47,7 +47,6 @@ class EveryKindIT {
           entry("/v1/growths", "simulation.GrowthTest"),
           entry("/v1/drains", "simulation.DrainsAndRestoresTest"),
           entry("/v1/closed-lines", "simulation.LinesTest"),
-          entry("/v1/closed-names", "simulation.LoginNamesTest"),
           entry("/v1/explanations", "cli.ChangeWindowsIT"));
 
   private static final Duration LATE = Duration.ofMillis(2500);
@@ -191,7 +190,7 @@ class EveryKindIT {
       it.awaitAt(desk);
     }
     var records = new StringBuilder();
-    for (String event : List.of("edit", "mark", "local_lock")) {
+    for (String event : List.of("edit", "mark", "local_lock", "close_name")) {
       records.append(desk.read("/v1/audit?limit=10000&event=" + event));
     }
     assertThat(cases).allMatch(it -> records.indexOf("'request_id':'id-" + it + "'") >= 0);

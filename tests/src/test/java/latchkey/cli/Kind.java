@@ -7,8 +7,8 @@ import latchkey.api.RecordKind;
 import latchkey.model.AdminRight;
 
 /**
- * One kind of change. In each text, $N and $A are a name and an address of its own, and $R the id
- * of its request for a role.
+ * One kind of change. In each text, $N and $A are a name and an address of its own, $R the id of
+ * its request for a role, and $S what it had seen of the retired names at its start.
  *
  * @param right the partial right that is enough for it, or nothing
  * @param undo its sender's second thought, which a late copy must not undo. With none, a late copy
@@ -31,6 +31,8 @@ record Kind(String name, String right, List<Step> before, Step step, List<Step> 
 
   private static final Step ENGINEER = put(RecordKind.PRINCIPAL);
   private static final Sign LOCKED = new Sign("/v1/locks?principal=$N", "operator", true);
+
+  private static final Sign RETIRED = new Sign("/v1/retired-names", "'principal:$N'", true);
 
   static List<Kind> all() {
     var all = new ArrayList<Kind>();
@@ -76,6 +78,10 @@ record Kind(String name, String right, List<Step> before, Step step, List<Step> 
             lock,
             LOCKED.reversed()));
 
+    Step revoke = mark("/v1/marks", "revoke");
+    var close = new Step(true, "/v1/closed-names", "'subjects': ['principal:$N'], 'seen': $S");
+    all.add(new Kind("revoke", "revoke", List.of(ENGINEER), revoke.byTheJob(), List.of(), RETIRED));
+    all.add(undoable("close", "", List.of(ENGINEER, revoke), close, revoke, RETIRED.reversed()));
     Step offer =
         change(
             "'grants': [{'name': '$N', 'role': 'operator', 'principals': ['by-$N'], 'device_groups': ['*'], 'on_request': {'approvers': ['admin'], 'longest': '4h'}}]");

@@ -74,12 +74,22 @@ final class KindCase {
   private final int number = MADE.incrementAndGet();
   private final String job;
   private String request = "";
+  private long seen;
 
   KindCase(Kind kind, Desk desk) {
     this.kind = kind;
     this.desk = desk;
     job = desk.job("by-" + this, kind.right());
     kind.before().forEach(this::save);
+    if (kind.step().fields().contains("$S")) {
+      Patience.await(TestFleet.PATIENCE, this::lookAtNames, () -> "no listing is of every region");
+    }
+  }
+
+  private boolean lookAtNames() {
+    JsonNode names = desk.send(desk.admin(), "/v1/retired-names", null, System.nanoTime()).saved();
+    seen = names.path("seen").asLong(0);
+    return seen != 0 && names.toString().contains('"' + "principal:" + this + '"');
   }
 
   void save(Kind.Step step) {
@@ -117,6 +127,7 @@ final class KindCase {
   private String filled(String text) {
     return text.replace("$N", toString())
         .replace("$R", request)
+        .replace("$S", Long.toString(seen))
         .replace("$A", "127.200.%d.%d".formatted(number / 200, 1 + number % 200));
   }
 
