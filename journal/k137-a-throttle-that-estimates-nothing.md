@@ -1,31 +1,49 @@
-# K137: a throttle that estimates nothing
-
-**This is open.** The law below has been tried only in `LoadModel`, and is not in the product.
+# K137: good mints are refused while there is room
 
 ## The problem
 
-Model testers' runs of the storms refused thousands of good mints. The throttle takes what it admitted while late for its capacity, so a stall or cold code becomes a limit that lasts.
+Model testers' runs of the storms refused thousands of good mints. The throttle takes what it admitted while late for its capacity, so a stall or cold code became a limit that lasted.
 
-## A rate that follows the backlog alone
+We ran `retransmit-storm` again at full scale (28db36a8, seed 90911). It refused 1,024 mints that nothing explained, all in its last five seconds. After the kill at 82 s, every device of west had stayed with one server.
+In the next run we logged that server's backlog. It stood at 200 to 420 ms, and never grew. So the server had room, and the throttle's 250 ms was the fault.
 
-A window of mints in flight was proposed. We doubt it, by reasoning alone: a mint takes about 5 ms whatever the device threads' backlog, so a window of one still admits 200 a second. That is more than the servers of `bench/overload.json` carry.
-So we tried a rate. Nothing is limited below 250 ms. At some backlog only the least rate is left, and the rate doubles for each step below that. A sender with over a third of the demand counts the backlog as 400 ms longer.
-That deletes `Capacity`, `UsualRate`, `Takeover`, borrowing, the grace and the slow start.
+**The backlog is not a queue that runs away.** A shell has one request out at a time, so the backlog is the number of late shells divided by the throughput. At 50,000 requests a second, 400 ms more holds 20,000 more shells.
 
-Each row is one run of the model, with seed 23. The floods are twice and five times the capacity, with each kind of session.
+## Laws that estimate nothing
 
-| Least rate at, ms | Doubles every, ms | Slowest command in any flood, ms | Refused when a lost server leaves a third too much work for 10 s |
-|--:|--:|--:|--:|
-| 1,200 | 100 | 4,095 | 0 |
-| 1,200 | 150 | 2,156 | 0 |
-| 1,000 | 60 | 4,546 | 0 |
-| 1,000 | 100 | 2,512 | 0 |
-| **1,000** | **150** | 1,603 | 0 |
-| 900 | 150 | 1,372 | 75 |
-| 800 | 100 | 1,584 | 0 |
-| 700 | 150 | 3,042 | 450 |
+The design review proposed one. We built two, and ran each in `LoadModel` with seed 23. **Both are worse than an estimate in a real flood**, so neither reached a full-scale drill.
 
-In every row a cold server refused nothing, and beside one heavy job nobody else was refused. The present law fails that last case.
-Our first guess was the first row, from the proposed 600 to 1,200 ms. It breaks P14 with short sessions, since a steep curve rings.
+- **A window of mints in flight** was not built. A mint takes about 5 ms whatever the device threads' backlog, so a window of one still admits 200 a second. That is more than the servers of `bench/overload.json` carry.
+- **A rate that follows the backlog** doubles for every 150 ms below 1 s. It has no scale of its own: it allowed only 640 mints a second at 250 ms, which is less than one server takes at the peak. Steeper curves rang, with commands 4.5 s late.
+- **A share of the demand** has no such limit. It is whole at 700 ms and halves for every 100 ms more. Its curve moves down while mints are refused, and a rising backlog counts as longer. We tried 17 sets of constants.
 
-The chosen row allows only 640 mints a second at 250 ms, which is less than one server takes at the peak. So the model cannot settle this. It needs the storms and `bench/overload.json` at full scale, in turn with the present law.
+The table gives the slowest command in ms. An uneven CPU changes its speed between 0.45 and 1.55 every 0.7 s, as a shared machine's does. Those cells are the worst of three seeds.
+
+| Law | Twofold flood | Fivefold | Fivefold, short sessions | Twofold, uneven CPU | Fivefold, uneven CPU | Mints refused when a lost server leaves a third, and a half, too much work for 10 s |
+|---|--:|--:|--:|--:|--:|---|
+| 0.5.0 | 381 | 487 | 1,347 | 782 | 787 | 301, 683 |
+| A share, as first written | 950 | 1,964 | 3,132 | 2,309 | 2,309 | 0, 0 |
+| A share, at its best | 764 | 808 | 1,285 | 1,711 | 2,382 | 0, 0 |
+| **A leeway before the estimate** | 865 | 786 | 1,435 | 1,124 | 1,688 | 0, 0 |
+
+A law with no estimate must stand at a long backlog to refuse much, and the CPU's unevenness then multiplies that. Our first guess was that the burst of waiting mints made it ring. Letting them in gradually changed little.
+
+## The fix
+
+The estimate stays, and acts only in an overload. `Leeway` lets everything in under 700 ms. It shrinks with the share of mints that were refused in the last five seconds, and is gone at 40%.
+That replaced four exceptions: `Takeover`, the lenience, borrowing at a hog's cost, and the slow start.
+
+- **The leeway ends at three times the estimate.** With no such end, the uneven fivefold flood took 2,005 ms. With two times it took 845, but a new server's first estimate is a third of what it admits, so it would be refused at once.
+- **A hog has a throttle of its own**, with a leeway of 400 ms. The backlog then stays under everybody else's, at every server, so no server needs to be told of the hog. Two earlier designs [failed at this](one-job-sends-half.md). With one job sending half of 1.7 capacities, the others were refused 0 times against 82, and with short sessions 0 against 831.
+
+## What it costs
+
+A first flood makes commands about 0.9 s late in the model, where it was 0.5. After that they wait as before. With sessions of half a minute, the rate needs 90 s to settle after a twofold flood begins, and needed 30.
+
+## Tests
+
+`ThrottleTest.aBacklogWithinTheLeewayRefusesNothingHoweverLongItStands` is new. `ControlLoopTest.norIsAnybodyAtAServerThatThisJobDoesNotUse` was expected to fail, and passes. A cold server must now refuse nothing.
+
+Three cases were changed for the cost above. The floods last 30 s longer, and the same bounds hold over their last 50 s. The limit of 500 ms holds for the second flood, and the first has 1,000. In a flood a new sender gets the next turn, where it got one at once. The case of the slow start went with it.
+
+[The storms](k138-the-storms-at-level-6.md) has the runs on real clusters.
