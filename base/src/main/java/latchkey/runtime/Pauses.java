@@ -50,6 +50,14 @@ public final class Pauses {
       return nextStopMs > 0 && hasJustWoken();
     }
 
+    /**
+     * After a long stop that foretells no other, how much is left of the moment that the process
+     * can count on. Negative at any other time.
+     */
+    public long leftOfALoneWakeMs() {
+      return lastStopMs >= 2 * PAUSE_MS && nextStopMs < PAUSE_MS ? WAKE_MS - burstMs : -1;
+    }
+
     /** For bytes that came before others which have waited so long. They may have met a stop. */
     public long longestWaitMs(long waitedMs) {
       return burstMs > Math.max(waitedMs, LONGEST_BURST_MS)
@@ -78,6 +86,9 @@ public final class Pauses {
   private static final long LONGEST_BURST_MS = 500;
 
   private static final long SHORTEST_STOP_MS = 50;
+
+  /** Once a process has run for 100 ms, the answers that it owes must have left. */
+  private static final long WAKE_MS = 70;
 
   /** Less leaves a command a second of its time. */
   private static final long PAUSE_MS = 500;

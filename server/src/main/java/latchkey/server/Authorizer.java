@@ -166,9 +166,21 @@ public final class Authorizer {
                 ? orFromTheCache(decide(asker, command, id), asker, command)
                 : decide(asker, command, id);
     return pauses
-        .watchDuring(despitePauses(attempt, () -> seemsGood(asker, command), null))
+        .watchDuring(
+            beforeASecondStop(asker, despitePauses(attempt, () -> seemsGood(asker, command), null)))
         .exceptionally(failure -> new Decided(asker, denial(asker, Refused.reasonOf(failure))))
         .thenApply(decided -> audited(decided.asker(), command, decided.answer()));
+  }
+
+  /**
+   * A woken server may stop again at any moment. So if a mark ended the line's last known login,
+   * the shard has only a moment to tell of a newer one.
+   */
+  private CompletableFuture<Decided> beforeASecondStop(
+      Asker asker, CompletableFuture<Decided> decided) {
+    Refusal last = cache.lastMarkOn(asker.line());
+    long leftMs = last == null ? -1 : pauses.read().leftOfALoneWakeMs();
+    return last == null || leftMs < 0 ? decided : core.failingAfter(leftMs, last, decided);
   }
 
   /**

@@ -24,8 +24,6 @@ import latchkey.simulation.world.Listing;
 import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
-import latchkey.testing.KnownIssue;
-import org.junit.jupiter.api.Test;
 
 /** P11: a pause costs the requests that a server had read only time. */
 class PausedServerTest {
@@ -164,10 +162,26 @@ class PausedServerTest {
     assertThat(firstCommandAfterAMarkAndAPause(seed, SWITCH)).isEqualTo(REVOKED);
   }
 
-  @KnownIssue
-  @Test
-  void soItDoesUnderAPlainName() {
-    assertThat(firstCommandAfterAMarkAndAPause(1, ROUTER)).isEqualTo(REVOKED);
+  @InWorlds
+  void soItDoesUnderAPlainName(long seed) {
+    assertThat(firstCommandAfterAMarkAndAPause(seed, ROUTER)).isEqualTo(REVOKED);
+  }
+
+  @InWorlds
+  void butItsOwnRegionsShardHasTimeToTellOfANewLoginOnThatPort(long seed) {
+    var world = World.threeRegions(seed);
+    Client woken = world.server(WEST, 0);
+    Client other = world.server(WEST, 1);
+    woken.open(woken.connect(woken.signIn(MONITOR), ROUTER, "tty9"));
+    assertThat(woken.revoke(MONITOR)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    Shell later = other.open(other.connect(other.signIn(MONITOR), ROUTER, "tty9"));
+
+    woken.server().process().pause();
+    world.runFor(ofSeconds(2));
+    woken.server().process().resume();
+
+    assertThat(woken.run(later, "show version")).isEqualTo(PERMITTED);
   }
 
   private static Outcome firstCommandAfterAMarkAndAPause(long seed, Device device) {
