@@ -9,8 +9,6 @@ import java.util.function.LongSupplier;
  * call it.
  */
 public final class HogsFirst {
-  private static final long HOGS_LEEWAY_MS = 400;
-
   private final Loop loop;
   private final Hogs hogs = new Hogs();
   private final Throttle forHogs;
@@ -19,8 +17,8 @@ public final class HogsFirst {
   /** For work that never leaves its throttle. */
   public HogsFirst(Loop loop, Throttle.Limits limits, LongSupplier backlogMs) {
     this.loop = loop;
-    forHogs = new Throttle(loop, limits, backlogMs, HOGS_LEEWAY_MS);
-    forOthers = new Throttle(loop, limits, backlogMs);
+    forHogs = new Throttle(loop, limits, backlogMs);
+    forOthers = new Throttle(loop, limits, backlogMs, Leeway.LONG_MS);
   }
 
   /** As {@link Throttle#enter}. */

@@ -11,8 +11,11 @@ import static latchkey.runtime.Capacity.moved;
  * journal/k137-a-throttle-that-estimates-nothing.md.
  */
 final class Leeway {
-  /** About a third of the 2 s that a command is promised. */
-  static final long USUAL_MS = 700;
+  /** For ordinary senders' mints. It is about a third of the 2 s that a command is promised. */
+  static final long LONG_MS = 700;
+
+  /** For all other work. */
+  static final long SHORT_MS = 400;
 
   /** A rising backlog counts as what it will be after this long. */
   private static final double FORESIGHT_MS = 600;

@@ -64,7 +64,7 @@ public final class Throttle {
 
   /** {@code backlogMs} says how late the older work is, as a {@link Backlog} does. */
   public Throttle(Loop loop, Limits limits, LongSupplier backlogMs) {
-    this(loop, limits, backlogMs, Leeway.USUAL_MS);
+    this(loop, limits, backlogMs, Leeway.SHORT_MS);
   }
 
   Throttle(Loop loop, Limits limits, LongSupplier backlogMs, long leewayMs) {
