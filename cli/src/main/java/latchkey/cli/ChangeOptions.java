@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import latchkey.api.ChangeReply;
@@ -18,6 +19,7 @@ import latchkey.api.Outcome;
 import latchkey.client.Client;
 import latchkey.client.NoAnswerException;
 import latchkey.client.ProblemException;
+import latchkey.model.DatedIds;
 import latchkey.model.Refusal;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -86,11 +88,34 @@ final class ChangeOptions {
    */
   int submit(Submission submission, @Nullable FollowUp followUp, String ifStale)
       throws IOException {
-    String requestId = requireNonNullElse(retryId, Client.newRequestId());
+    return submit(submission, followUp, ifStale, _ -> Client.newRequestId());
+  }
+
+  /** The same for a change that must not reach past what its sender could have seen. */
+  int submitDated(Submission submission) throws IOException {
+    return submit(submission, null, "", ChangeOptions::datedId);
+  }
+
+  /** A server that is not current may lack the very lock that is meant. */
+  private static String datedId(Client client) {
+    String id = Client.newRequestId();
+    return Connection.await(
+        client
+            .status()
+            .thenApply(it -> it.state().equals("current") ? DatedIds.of(id, it.markIndex()) : id));
+  }
+
+  private int submit(
+      Submission submission,
+      @Nullable FollowUp followUp,
+      String ifStale,
+      Function<Client, String> newId)
+      throws IOException {
     try (Connection connection = connect()) {
       Client client = connection.client();
       return connection.signedIn(
           credential -> {
+            String requestId = retryId != null ? retryId : newId.apply(client);
             ChangeReply reply = Connection.await(submission.send(client, credential, requestId));
             Long index = reply.index();
             Diff diff = reply.diff();

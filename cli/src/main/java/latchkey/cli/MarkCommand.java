@@ -92,7 +92,7 @@ abstract class MarkCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-      return change.submit(
+      return change.submitDated(
           marking(
               marks("unlock").stream()
                   .map(mark -> lock == null ? mark : mark.releasing(lock))

@@ -2,6 +2,7 @@ package latchkey.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import latchkey.model.Device;
@@ -28,7 +29,8 @@ import latchkey.store.shells.Whereabouts;
 import latchkey.store.tables.Lists;
 
 /** The rows that a listing shows for one entry. Where it is unsure, it shows too much. */
-record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, Home home) {
+record ListedRows(
+    Judge judge, LocalLocks locks, Map<String, LocalLocks> distant, LoginQuery query, Home home) {
   List<UnnamedRow> of(Note note, EntryTable table) {
     Line line = note.line();
     Place place = estate().lastPlaceOf(line.device());
@@ -64,7 +66,8 @@ record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, Home home) {
     Line line = log.line();
     List<Row> good = goodRowsOf(log);
     // Once a record is renamed or moved, its box's later logins are on other lines.
-    boolean allHit = good.isEmpty() && !hasANewerRecord(log) && !isAlsoAtItsHome(line);
+    boolean allHit =
+        good.isEmpty() && (isLocked(line) || (!hasANewerRecord(log) && !isAlsoAtItsHome(line)));
     boolean denied = line.kind() == LineKind.UNASKED ? allHit : judge.isBarred(log);
     var seen =
         Seen.inRegion(
@@ -154,7 +157,8 @@ record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, Home home) {
         seen,
         whereIs(log.line(), row.sinceIndex()),
         tasks.stream().skip(1).toList(),
-        good.stream().mapToLong(it -> it.serials().mintIndex()).max().orElse(0));
+        good.stream().mapToLong(it -> it.serials().mintIndex()).max().orElse(0),
+        row.sighting() == Row.Sighting.GONE);
   }
 
   /** Those that its Class proves to be this login's. */
@@ -192,8 +196,15 @@ record ListedRows(Judge judge, LocalLocks locks, LoginQuery query, Home home) {
   }
 
   private boolean isHitOtherwise(Line line, long index) {
-    return locks.against(estate().underItsPresentRecord(line)) != null
-        || judge.hitsItsBox(line, index);
+    return isLocked(line) || judge.hitsItsBox(line, index);
+  }
+
+  private boolean isLocked(Line line) {
+    Line present = estate().underItsPresentRecord(line);
+    Device record = distant.isEmpty() ? null : estate().devices().get(present.device());
+    return locks.against(present) != null
+        || (record != null
+            && distant.getOrDefault(record.region(), LocalLocks.NONE).against(present) != null);
   }
 
   /** A stand-in does not know which good logins the device's own region has on the same line. */

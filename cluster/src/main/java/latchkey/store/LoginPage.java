@@ -38,6 +38,7 @@ public record LoginPage(
    * @param shells how many may be open on the line
    * @param otherTasks of its further shells over RADIUS, besides the login's own task
    * @param newestGoodMint the highest mark index at which a good login on the line was minted, or 0
+   * @param answered its device has answered a Disconnect-Request for its whole line
    */
   public record Listed(
       Login login,
@@ -47,7 +48,20 @@ public record LoginPage(
       @Since(2) Seen seen,
       @Since(3) Whereabouts where,
       @Since(4) List<String> otherTasks,
-      @Since(4) long newestGoodMint) {
+      @Since(4) long newestGoodMint,
+      @Since(6) boolean answered) {
+    public Listed(
+        Login login,
+        boolean revoked,
+        Optional<Refusal> lineRefusal,
+        int shells,
+        Seen seen,
+        Whereabouts where,
+        List<String> otherTasks,
+        long newestGoodMint) {
+      this(login, revoked, lineRefusal, shells, seen, where, otherTasks, newestGoodMint, false);
+    }
+
     Listed besideGoodLoginsOn(String device) {
       var there =
           new Login(
@@ -61,7 +75,15 @@ public record LoginPage(
               login.task(),
               "");
       return new Listed(
-          there, revoked, Optional.empty(), shells, seen, where, otherTasks, newestGoodMint);
+          there,
+          revoked,
+          Optional.empty(),
+          shells,
+          seen,
+          where,
+          otherTasks,
+          newestGoodMint,
+          answered);
     }
   }
 

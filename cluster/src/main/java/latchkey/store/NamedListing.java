@@ -1,11 +1,14 @@
 package latchkey.store;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import latchkey.feed.View;
 import latchkey.model.Estate;
 import latchkey.model.Line;
+import latchkey.model.LocalLocks;
 import latchkey.store.logins.Entry;
 import latchkey.store.logins.EntryTable;
 import latchkey.store.logins.Judge;
@@ -35,6 +38,7 @@ final class NamedListing {
   private final StoreRequest.ListLogins request;
   private final LoginQuery query;
   private final Set<String> devices;
+  private final Map<String, LocalLocks> distant = new HashMap<>();
   private final List<LoginPage.Listed> named = new ArrayList<>();
   private final List<UnnamedRow> unnamed = new ArrayList<>();
 
@@ -47,6 +51,9 @@ final class NamedListing {
     estate = judge.view().estate();
     query = request.query();
     devices = estate.lineages().namesBehind(query.device());
+    query
+        .distant()
+        .forEach(it -> distant.put(it.region(), LocalLocks.NONE.with(it.locks(), known.marks())));
   }
 
   /** Call it once. */
@@ -85,7 +92,8 @@ final class NamedListing {
   private boolean mayBeRevoked(EntryTable.Head head) {
     return home.mirror().touches().latest(head.userHash(), head.deviceHash()) > head.sinceIndex()
         || !home.mirror().outlook().isEmpty()
-        || !home.localLocks().get().all().isEmpty();
+        || !home.localLocks().get().all().isEmpty()
+        || !distant.isEmpty();
   }
 
   private boolean isWanted(Line line) {
@@ -96,7 +104,7 @@ final class NamedListing {
 
   /** Gives the place of the first row for which there is no room, if there is one. */
   private int add(Entry entry, int from) {
-    var rows = new ListedRows(judge, home.localLocks().get(), query, home);
+    var rows = new ListedRows(judge, home.localLocks().get(), distant, query, home);
     List<?> all =
         switch (entry) {
           case LineLog log -> rows.of(judge.afterCloses(log));

@@ -5,6 +5,7 @@ import static latchkey.model.Refusal.NO_LOGIN;
 import static latchkey.model.Refusal.REVOKED;
 import static latchkey.store.Shard.JUMP_HOST;
 import static latchkey.store.Shard.LIFETIME_MS;
+import static latchkey.store.logins.SessionRecord.Kind.DENIED;
 import static latchkey.store.logins.SessionRecord.Kind.EXEC;
 import static latchkey.store.logins.SessionRecord.Kind.START;
 import static latchkey.store.logins.SessionRecord.Kind.STOP;
@@ -23,6 +24,7 @@ import latchkey.model.LoginName;
 import latchkey.model.Platform;
 import latchkey.model.Subject;
 import latchkey.store.Shard.Session;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -375,19 +377,81 @@ class LoginRightsTest {
     assertThat(shell.command()).contains(BARRED);
   }
 
-  @Test
-  void aSwapOfAddressesRevivesNoLoggedOutShell() {
+  @ParameterizedTest
+  @CsvSource({"logout, false", "expiry, false", "close, false", "logout, true", "expiry, true"})
+  void aSwapOfAddressesRevivesNoShellThatHasEnded(String ending, boolean underATag) {
     Device other = shard.put("other", "192.0.2.8", Platform.IOS);
-    Session ended = shard.logIn("alice", router);
-    shard.logIn("alice", other);
-    Session bobs = shard.logIn("bob", other);
-    shard.logOut(ended.signIn);
+    if (underATag) {
+      shard.revoke(Subject.principal("alice"));
+    }
+    long name = shard.state.mirror.view().names().standingName("alice", "router").number();
+    Session ended = shard.mint("alice", router);
+    ended.redeem(name, JUMP_HOST);
+    switch (ending) {
+      case "logout" -> shard.logOut(ended.signIn);
+      case "close" -> shard.close();
+      default -> shard.runFor(LIFETIME_MS);
+    }
+    shard.mint("alice", other).redeem(name, JUMP_HOST);
+    Session bobs = shard.logIn("bob", router);
 
-    shard.put("router", "192.0.2.9", Platform.IOS);
+    Device moved = shard.put("router", "192.0.2.9", Platform.IOS);
     Device heir = shard.put("other", "192.0.2.2", Platform.IOS);
 
     assertThat(ended.movedTo(heir).command()).contains(BARRED);
-    assertThat(bobs.movedTo(heir).command()).isEmpty();
+    assertThat(bobs.movedTo(moved).command()).as("nobody had that address").isEmpty();
+    assertThat(shard.logIn("alice", heir).command()).isEmpty();
+  }
+
+  @Test
+  void aRecordThatReturnsToItsOwnAddressKeepsItsShells() {
+    Session shell = shard.logIn("alice", router);
+
+    shard.put("router", "192.0.2.9", Platform.IOS);
+    shard.put("router", "192.0.2.2", Platform.IOS);
+
+    assertThat(shell.command()).isEmpty();
+  }
+
+  @Test
+  void aRevokedShellThatAsksAfterItsNameWasClosedKeepsItsLineUntilItStops() {
+    Session stolen = shard.logInPlainly("alice", nexus).start();
+    shard.revoke(stolen.token());
+    shard.closeNamesOf(Subject.principal("alice"));
+
+    stolen.account(DENIED, "");
+    shard.restart();
+
+    assertThat(shard.mint("alice", nexus).redeem(stolen.line).refusal()).contains(BARRED);
+    assertThat(shard.mint("alice", nexus).redeem(0, "elsewhere").refusal()).isEmpty();
+    assertThat(stolen.command()).contains(REVOKED);
+    stolen.stop();
+    assertThat(shard.logInPlainly("alice", nexus).command()).isEmpty();
+  }
+
+  /** A command of either shell is the same request. */
+  @KnownIssue
+  @Test
+  void aLoggedOutShellEndsBesideALiveLoginUnderItsStandingName() {
+    Session ended = shard.logIn("alice", host).start();
+    shard.logIn("alice", host).start();
+
+    shard.logOut(ended.signIn);
+
+    assertThat(ended.command()).isPresent();
+  }
+
+  /** Nothing tells it from a shell that the admin has ended, and whose stop was lost. */
+  @KnownIssue
+  @Test
+  void aRevokedShellThatIsSilentFromTheCloseUntilTheNextLoginStaysDenied() {
+    Session stolen = shard.logInPlainly("alice", nexus).start();
+    shard.revoke(stolen.token());
+    shard.closeNamesOf(Subject.principal("alice"));
+
+    shard.mint("alice", nexus).redeem(stolen.line);
+
+    assertThat(stolen.command()).isPresent();
   }
 
   @ParameterizedTest

@@ -5,6 +5,7 @@ import latchkey.model.Fate;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Lineage;
+import latchkey.model.Lineages;
 import latchkey.model.LoginName;
 import latchkey.model.Marks;
 import latchkey.model.Minted;
@@ -15,6 +16,7 @@ import latchkey.model.Retirement;
 import latchkey.model.Retirements;
 import latchkey.model.Subject;
 import latchkey.model.Tenure;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +91,24 @@ public final class NameRules {
     return retirements.ofPrincipal(principal).isOpen()
         || retirements.ofDevice(device).isOpen()
         || retirements.era().isOpen();
+  }
+
+  /**
+   * Whether a close has brought the line's plain name back, and each request on the line is an open
+   * shell's. A revoked one that the admin has missed would run under the line's next login.
+   */
+  public boolean isBackAfterAClose(Line line) {
+    if (line.kind() != LineKind.SHARED
+        || line.number() != 0
+        || plainRetiredAt(line.user(), line.device()) == 0
+        || !Feature.FINAL_ENDINGS.isOnAt(view.level())) {
+      return false;
+    }
+    Device device = view.estate().devices().get(line.device());
+    return device != null
+        && !device.platform().checksAreAdvice()
+        && !device.platform().looksUpBeforeLogin()
+        && isStanding(line.loginName(), line.device());
   }
 
   /** The newest index that a close of the principal or of the device has named, or 0. */
@@ -197,13 +217,13 @@ public final class NameRules {
     if (LoginName.isSignInTag(line.number())) {
       return signInNameRetiredAt(token) > redeemedAt;
     }
+    if (mayBeOnAnothersPort(token, line)) {
+      return true;
+    }
     if (LoginName.isTag(line.number())) {
       return retaggedAt(line.user(), line.device()) > redeemedAt && mayBeHitSince(line, redeemedAt);
     }
     boolean retiredSince = plainRetiredAt(line.user(), line.device()) > redeemedAt;
-    if (mayShareAPortWithALogout(token, line)) {
-      return true;
-    }
     if (retiredSince
         && (line.kind() == LineKind.SHARED ? mayBeHitSince(line, redeemedAt) : inDoubt)) {
       return true;
@@ -245,16 +265,22 @@ public final class NameRules {
         || retirements.era().retaggedAt() > index;
   }
 
-  /** The record may have taken another box, on whose port a shell of this user's has logged out. */
-  private boolean mayShareAPortWithALogout(Minted token, Line line) {
+  /**
+   * Since the mint, the record has taken an address from another. If the box stayed there, this
+   * line's port may hold a shell that has ended.
+   */
+  private boolean mayBeOnAnothersPort(Minted token, Line line) {
+    Lineages lineages = view.estate().lineages();
     Tenure tenure =
-        line.kind() == LineKind.OWN_PORT && view.estate().lineages().of(line.device()) != null
+        line.kind() == LineKind.OWN_PORT
+                && Feature.FINAL_ENDINGS.isOnAt(view.level())
+                && lineages.of(line.device()) != null
             ? tenureOf(line)
             : null;
     return tenure != null
         && tenure.takenAt() > token.mintIndex()
         && isRecent(tenure.leftAt())
-        && marks.hasALogoutOf(line.user());
+        && lineages.namesBehind(line.device()).size() > 1;
   }
 
   private boolean hasCrossed(String device) {

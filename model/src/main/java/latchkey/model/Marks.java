@@ -27,7 +27,7 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
    */
   public record Standing(
       String subjectId, long revokedAt, long lockedAt, @Since(5) List<Lock> olderLocks) {
-    /** One more takes the place of the newest. */
+    /** Below level 6, one more takes the place of the newest. */
     private static final int MAX_LOCKS = 32;
 
     public Standing(String subjectId, long revokedAt, long lockedAt) {
@@ -42,11 +42,12 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
               olderLocks.stream(), Stream.of(new Lock(Subject.ofId(subjectId), lockedAt)));
     }
 
-    private Standing locked(long index, boolean keepsOthers) {
-      List<Lock> older =
-          keepsOthers
-              ? locks().filter(it -> it.index() != index).limit(MAX_LOCKS - 1).toList()
-              : List.of();
+    private Standing locked(long index, int level) {
+      long kept =
+          Feature.FINAL_ENDINGS.isOnAt(level)
+              ? Long.MAX_VALUE
+              : Feature.SEPARATE_LOCKS.isOnAt(level) ? MAX_LOCKS - 1 : 0;
+      List<Lock> older = locks().filter(it -> it.index() != index).limit(kept).toList();
       return new Standing(subjectId, Math.max(revokedAt, index), index, older);
     }
 
@@ -357,7 +358,7 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
               mark.subject().kind() == Subject.Kind.KEY ? FOR_GOOD : index,
               old.lockedAt(),
               old.olderLocks());
-      case LOCK -> old.locked(index, Feature.SEPARATE_LOCKS.isOnAt(level));
+      case LOCK -> old.locked(index, level);
       case UNLOCK -> old.unlocked(mark.lock());
       case LOGOUT -> throw new IllegalArgumentException("a sign-in has no standing");
     };

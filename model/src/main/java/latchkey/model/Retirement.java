@@ -1,5 +1,7 @@
 package latchkey.model;
 
+import java.util.List;
+import java.util.stream.Stream;
 import latchkey.wire.Since;
 
 /**
@@ -18,6 +20,7 @@ import latchkey.wire.Since;
  * @param boxSweptAt the newest {@link Tenure#sweptAt} of any address that the device has taken
  * @param outlived no sign-in with an earlier epoch has logged in since its names were retired
  * @param handedOverAt the newest edit that gave the device an upstream, and left its plain names
+ * @param revoked the last of its sign-ins that a mark has named, which outlast those marks
  */
 public record Retirement(
     String name,
@@ -30,11 +33,14 @@ public record Retirement(
     long sweptAt,
     @Since(6) long boxSweptAt,
     @Since(6) long outlived,
-    @Since(6) long handedOverAt) {
+    @Since(6) long handedOverAt,
+    @Since(6) List<Subject> revoked) {
   public static final Retirement NONE = none("");
 
+  private static final int MOST_REVOKED = 64;
+
   static Retirement none(String name) {
-    return new Retirement(name, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    return new Retirement(name, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
   }
 
   /** Whether the plain name waits for a close. */
@@ -59,7 +65,8 @@ public record Retirement(
         index,
         boxSweptAt,
         outlived,
-        handedOverAt);
+        handedOverAt,
+        revoked);
   }
 
   Retirement withoutStandingNames(long index) {
@@ -74,7 +81,8 @@ public record Retirement(
         sweptAt,
         boxSweptAt,
         outlived,
-        handedOverAt);
+        handedOverAt,
+        revoked);
   }
 
   Retirement withoutPlainNames(long index) {
@@ -89,7 +97,8 @@ public record Retirement(
         sweptAt,
         boxSweptAt,
         outlived,
-        handedOverAt);
+        handedOverAt,
+        revoked);
   }
 
   Retirement handedOver(long index) {
@@ -104,7 +113,8 @@ public record Retirement(
         sweptAt,
         boxSweptAt,
         outlived,
-        index);
+        index,
+        revoked);
   }
 
   Retirement retagged(long index) {
@@ -119,7 +129,8 @@ public record Retirement(
         sweptAt,
         boxSweptAt,
         outlived,
-        handedOverAt);
+        handedOverAt,
+        revoked);
   }
 
   Retirement ended(long index) {
@@ -134,7 +145,8 @@ public record Retirement(
         sweptAt,
         boxSweptAt,
         outlived,
-        handedOverAt);
+        handedOverAt,
+        revoked);
   }
 
   Retirement crossed(long index) {
@@ -149,7 +161,8 @@ public record Retirement(
         sweptAt,
         boxSweptAt,
         outlived,
-        handedOverAt);
+        handedOverAt,
+        revoked);
   }
 
   Retirement withABoxSweptAt(long index) {
@@ -164,7 +177,8 @@ public record Retirement(
         sweptAt,
         Math.max(index, boxSweptAt),
         outlived,
-        handedOverAt);
+        handedOverAt,
+        revoked);
   }
 
   Retirement outliving(long epoch) {
@@ -179,7 +193,33 @@ public record Retirement(
         sweptAt,
         boxSweptAt,
         Math.max(epoch, outlived),
-        handedOverAt);
+        handedOverAt,
+        revoked);
+  }
+
+  Retirement without(Subject signIn) {
+    List<Subject> all =
+        Stream.concat(Stream.of(signIn), revoked.stream()).distinct().limit(MOST_REVOKED).toList();
+    return new Retirement(
+        name,
+        retiredAt,
+        retaggedAt,
+        endedAt,
+        crossedAt,
+        closedAt,
+        closeSaw,
+        sweptAt,
+        boxSweptAt,
+        outlived,
+        handedOverAt,
+        all);
+  }
+
+  /**
+   * Whether its names were retired after this sign-in's last login, if that is behind the horizon.
+   */
+  public boolean hasOutlived(SignIn signIn) {
+    return signIn.epoch() < outlived || revoked.contains(signIn.subject());
   }
 
   Retirement closed(long index, long saw) {
@@ -194,6 +234,7 @@ public record Retirement(
         sweptAt,
         boxSweptAt,
         outlived,
-        handedOverAt);
+        handedOverAt,
+        revoked);
   }
 }

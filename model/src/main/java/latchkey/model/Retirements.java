@@ -121,7 +121,12 @@ public record Retirements(
         subjects.stream()
             .filter(it -> it.device().isEmpty())
             .collect(partitioningBy(it -> it.kind() == Subject.Kind.PRINCIPAL));
-    return with(isAPrincipal.getOrDefault(true, List.of()), it -> it.outliving(index), tenures)
+    var noted = principals.edit();
+    subjects.stream()
+        .filter(it -> it.kind() == Subject.Kind.SIGN_IN)
+        .forEach(signIn -> change(noted, signIn.principal(), it -> it.without(signIn)));
+    return new Retirements(begunAt, era, noted.done(), devices, tenures, salt)
+        .with(isAPrincipal.getOrDefault(true, List.of()), it -> it.outliving(index), tenures)
         .with(isAPrincipal.getOrDefault(false, List.of()), it -> it.outliving(horizon), tenures);
   }
 

@@ -73,7 +73,8 @@ enum NameRule {
         Math.min(index, it.sweptAt()),
         it.boxSweptAt(),
         it.outlived(),
-        it.handedOverAt());
+        it.handedOverAt(),
+        it.revoked());
   }
 
   private Tenure ofAddress(Tenure it) {

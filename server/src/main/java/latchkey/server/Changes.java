@@ -21,6 +21,7 @@ import latchkey.directory.Proposal;
 import latchkey.directory.Saved;
 import latchkey.feed.View;
 import latchkey.model.Authority;
+import latchkey.model.DatedIds;
 import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
@@ -128,7 +129,7 @@ public final class Changes {
                         return levelFits;
                       })
                   .thenCompose(_ -> localLocking.findUnlocked(marks, arrival, unlocking))
-                  .thenCompose(_ -> withLocksNamed(marks, arrival))
+                  .thenCompose(_ -> withLocksNamed(marks, arrival, DatedIds.seenBy(requestId)))
                   .thenApply(
                       named ->
                           unlocking.proposalOf(
@@ -455,10 +456,8 @@ public final class Changes {
   private SignIn forLogout(SignIn by, List<Mark> marks) {
     View view = core.view();
     if (!endOnly(by, marks)
-        || by.epoch()
-            < Math.min(
-                view.marks().horizon(),
-                view.retirements().ofPrincipal(by.principal()).outlived())) {
+        || (by.epoch() < view.marks().horizon()
+            && view.retirements().ofPrincipal(by.principal()).hasOutlived(by))) {
       return by;
     }
     long epoch = Math.max(by.epoch(), view.marks().horizon());
@@ -504,15 +503,25 @@ public final class Changes {
   }
 
   /** An unlock is bound to its lock before it is sent, so that however late it lifts no other. */
-  private CompletableFuture<List<Mark>> withLocksNamed(List<Mark> marks, Arrival arrival) {
+  private CompletableFuture<List<Mark>> withLocksNamed(
+      List<Mark> marks, Arrival arrival, long seenIndex) {
     List<CompletableFuture<List<Mark>>> each =
-        marks.stream().map(mark -> withLocksNamed(mark, arrival)).toList();
+        marks.stream().map(mark -> withLocksNamed(mark, arrival, seenIndex)).toList();
     return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> each.stream().flatMap(named -> named.resultNow().stream()).toList());
+        .thenApply(_ -> each.stream().flatMap(named -> named.resultNow().stream()).toList())
+        .thenApply(
+            named -> {
+              if (named.size() > Mark.MAX_PER_CHANGE) {
+                throw Refused.invalid(
+                    "That would release over %d locks. Unlock fewer subjects, or name each lock."
+                        .formatted(Mark.MAX_PER_CHANGE));
+              }
+              return named;
+            });
   }
 
   /** An unlock that stays unbound lifts nothing: the directory refuses it if any lock stands. */
-  private CompletableFuture<List<Mark>> withLocksNamed(Mark mark, Arrival arrival) {
+  private CompletableFuture<List<Mark>> withLocksNamed(Mark mark, Arrival arrival, long seenIndex) {
     if (!Unlocking.namesNoLock(mark)) {
       return completedFuture(List.of(mark));
     }
@@ -520,7 +529,9 @@ public final class Changes {
         .waitFor(core.directory.locksOn(mark.subject()))
         .thenApply(
             locks ->
-                locks.standing().isEmpty() || mayBeNewer(locks, arrival)
+                locks.standing().isEmpty()
+                        || locks.byOperator() > seenIndex
+                        || mayBeNewer(locks, arrival)
                     ? List.of(mark)
                     : locks.standing().stream()
                         .map(lock -> new Mark(mark.kind(), mark.subject(), lock))

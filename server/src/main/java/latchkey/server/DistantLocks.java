@@ -12,6 +12,7 @@ import latchkey.model.LocalLocks;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.store.LineSummary;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The local locks of other regions, for requests on their devices that their shards never see
@@ -37,8 +38,21 @@ final class DistantLocks {
 
   /** Completes once {@link #atTheHomeOf} may be read. It waits only the first time. */
   CompletableFuture<?> watch(Line line) {
-    int region = homeOf(line);
-    if (region < 0 || core.around.layout().nameOf(region).equals(core.around.self().region())) {
+    return watch(homeOf(line));
+  }
+
+  /** What the region last listed. The first call only begins to ask. */
+  LocalLocks of(int region) {
+    var _ = watch(region);
+    return isOwn(region) ? core.localLocks() : listedBy(watches.get(region));
+  }
+
+  private boolean isOwn(int region) {
+    return core.around.layout().nameOf(region).equals(core.around.self().region());
+  }
+
+  private CompletableFuture<?> watch(int region) {
+    if (region < 0 || isOwn(region)) {
       return completedFuture(null);
     }
     var fresh = new Watch();
@@ -77,8 +91,10 @@ final class DistantLocks {
   }
 
   LocalLocks atTheHomeOf(Line line) {
-    Watch watch = watches.isEmpty() ? null : watches.get(homeOf(line));
+    return listedBy(watches.isEmpty() ? null : watches.get(homeOf(line)));
+  }
 
+  private LocalLocks listedBy(@Nullable Watch watch) {
     return watch == null ? LocalLocks.NONE : watch.locks.unsettledBy(core.view().marks());
   }
 

@@ -20,10 +20,9 @@ record LoginAddresses(List<String> from, Estate estate, Asker asker, long timeMs
     if (isNamed()) {
       return rightsAt(asker.remoteAddress());
     }
-    List<@Nullable Rights> each = from.stream().map(this::rightsAt).toList();
-    return Stream.concat(each.stream(), Stream.of(rightsAt("")))
-        .filter(Objects::nonNull)
-        .filter(least -> each.stream().allMatch(it -> includes(it, least)))
+    return Stream.concat(from.stream(), Stream.of(""))
+        .flatMap(address -> Stream.ofNullable(rightsAt(address)))
+        .filter(least -> from.stream().allMatch(it -> includes(rightsAt(it), least)))
         .findFirst()
         .orElse(null);
   }

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.consensus.Done;
 import latchkey.feed.View;
@@ -31,10 +32,12 @@ import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.SignIn;
 import latchkey.runtime.Throttle;
+import latchkey.store.Accounted;
 import latchkey.store.LoginPage;
 import latchkey.store.LoginQuery;
 import latchkey.store.RegionReport;
 import latchkey.store.StoreCommand;
+import latchkey.store.logins.SessionRecord;
 import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
 import latchkey.wire.Feature;
@@ -270,6 +273,27 @@ public final class Roster {
                         .await(moved, askedAtMs + NEWS_PATIENCE_MS - core.loop.monotonicMs())
                         .thenCompose(
                             heard -> heard ? atLatest(ask, attempts - 1) : completedFuture(page)));
+  }
+
+  /** The local locks that the other regions last listed. A region with none is left out. */
+  public List<LoginQuery.RegionLocks> locksBeyond(int region) {
+    return IntStream.range(0, Layout.REGIONS)
+        .filter(
+            other -> other != region && Feature.SHELLS_OF_OTHER_HOMES.isOnAt(core.mirror.level()))
+        .mapToObj(
+            other ->
+                new LoginQuery.RegionLocks(
+                    core.around.layout().nameOf(other), core.distantLocks.of(other).all()))
+        .filter(it -> !it.locks().isEmpty())
+        .toList();
+  }
+
+  /** Tells a shard what this server has seen of sessions. */
+  public CompletableFuture<Accounted> report(Layout.Shard shard, List<SessionRecord> records) {
+    return core.loop.call(
+        () ->
+            core.shard(shard)
+                .account(core.mirror.index(), new StoreCommand.Account(records), CLOSE_TIMEOUT_MS));
   }
 
   /** Closes a line whose shells this server knows to be gone. */

@@ -25,7 +25,6 @@ import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.World;
-import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A lock follows its box until somebody releases it. */
@@ -111,7 +110,6 @@ class BoxLocksTest {
         .hasMessageContaining("Unlock device:carved");
   }
 
-  @KnownIssue
   @Test
   void aThirtyThirdLockStandsBesideTheOthers() {
     List<Long> locks = Stream.generate(() -> west.lock(subjectOf(ROUTER))).limit(33).toList();
@@ -121,6 +119,8 @@ class BoxLocksTest {
         .forEach(it -> west.unlock(subjectOf(ROUTER), it));
 
     assertThat(mintFor(ROUTER)).isEqualTo(DEVICE_LOCKED);
+    assertThat(west.unlock(subjectOf(ROUTER), 0)).isEqualTo(SAVED);
+    assertThat(mintFor(ROUTER)).isEqualTo(MINTED);
   }
 
   private void apply(Edit... edits) {

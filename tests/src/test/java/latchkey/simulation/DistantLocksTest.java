@@ -9,11 +9,16 @@ import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
+import latchkey.model.Refusal;
 import latchkey.model.Subject;
+import latchkey.server.Roster;
 import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.World;
+import latchkey.store.LoginPage;
+import latchkey.store.LoginQuery;
 import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +56,35 @@ class DistantLocksTest {
     assertThat(Region.ALL)
         .map(it -> world.region(it).run(shell, "show version"))
         .containsOnly(LOCKED);
+  }
+
+  @Test
+  void andIsWorkForTheStandInsSenderOfDisconnects() {
+    var world = World.threeRegions(1);
+    var east = world.region(EAST);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(10));
+    var login = east.connectByStandIn(east.signIn(BACKUP), ROUTER).login();
+    login.redeemOverRadiusAt(east.server()).awaitYes();
+    lockInWest(world);
+    world.heal();
+    Roster roster = east.server().broker().roster();
+    int region = world.layout().indexOf(EAST.label());
+    var _ = roster.locksBeyond(region);
+    world.runFor(ofSeconds(5));
+
+    var page =
+        roster.list(
+            world.layout().homeIn(region, ROUTER.name()),
+            LoginQuery.toDisconnect("", "").under(roster.locksBeyond(region)),
+            0,
+            0,
+            10);
+    world.runFor(ofSeconds(1));
+
+    assertThat(page.resultNow().logins())
+        .map(LoginPage.Listed::lineRefusal)
+        .containsExactly(Optional.of(Refusal.BARRED));
   }
 
   /** With no directory, the lock stays local. */

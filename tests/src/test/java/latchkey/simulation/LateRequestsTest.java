@@ -14,11 +14,16 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import latchkey.model.DatedIds;
 import latchkey.model.Mark;
 import latchkey.model.Subject;
+import latchkey.model.Target;
 import latchkey.simulation.world.Change;
+import latchkey.simulation.world.Desk;
 import latchkey.simulation.world.Invitee;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
 
 /** What gives access, and was held up on its way, undoes nothing that came after it. */
 class LateRequestsTest {
@@ -41,6 +46,35 @@ class LateRequestsTest {
 
     assertThat(late.await()).isEqualTo(CONFLICT);
     assertThat(east.trySignIn(BACKUP)).isEqualTo(LOCKED);
+  }
+
+  @InWorlds
+  void norDoesOneWithADatedIdHoweverItWasHeldUp(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    String older = DatedIds.of("older", west.lock(JOB));
+    String newer = DatedIds.of("newer", west.lock(JOB));
+    var desk = new Desk(west.server());
+
+    assertThat(desk.mark(older, Mark.Kind.UNLOCK, new Target.One(JOB)).await()).isEqualTo(CONFLICT);
+
+    assertThat(west.trySignIn(BACKUP)).isEqualTo(LOCKED);
+    assertThat(desk.mark(newer, Mark.Kind.UNLOCK, new Target.One(JOB)).await()).isEqualTo(SAVED);
+  }
+
+  /** The server gets the same bytes as from a caller who sent them after the newer lock. */
+  @KnownIssue
+  @Test
+  void norOneWithNoDateThatAProxyHasHeld() {
+    var world = World.threeRegions(1);
+    var west = world.region(WEST);
+    west.lock(JOB);
+    var held = unlock(world, JOB);
+    west.lock(JOB);
+
+    held.sendTo(west.server()).await();
+
+    assertThat(west.trySignIn(BACKUP)).isEqualTo(LOCKED);
   }
 
   @InWorlds

@@ -210,4 +210,21 @@ class LogoutTest {
 
     assertThat(shell.run("show version")).isEqualTo(NO_LOGIN);
   }
+
+  @InWorlds
+  void norIfItWasRevokedAloneThoughAnotherSignInOfThatTimeStillDoes(long seed) {
+    var world = World.threeRegions(seed, NEAR_HORIZON);
+    var west = world.region(WEST);
+    var thief = new Holder(west.server(), west.signIn(BACKUP));
+    var other = new Holder(west.server(), west.signIn(BACKUP));
+    west.revoke(thief.signedIn().signIn().subject());
+    world.runFor(ofMinutes(3));
+    var good = west.logIn(BACKUP, Population.device(WEST, Platform.LINUX));
+
+    assertThat(thief.send(Mark.revoke(thief.signedIn().signIn().subject())))
+        .isEqualTo(SIGN_IN_EXPIRED);
+
+    assertThat(good.run("show version")).isEqualTo(PERMITTED);
+    assertThat(other.send(Mark.revoke(other.signedIn().signIn().subject()))).isEqualTo(SAVED);
+  }
 }

@@ -38,7 +38,7 @@ final class Accounting {
   /** An exec is taken for that of the oldest login which may still have owed one. */
   private static LineLog opened(LineLog log, String newest) {
     List<Row> rows = log.rows();
-    int last = Lists.indexOf(rows, row -> Long.toString(row.serials().token()).equals(newest));
+    int last = Lists.indexOf(rows, row -> row.hasTheToken(newest));
     for (int at = 0; last != Lists.NOWHERE && at <= last; at++) {
       Row row = rows.get(at);
       if (row.exec() == Row.Exec.AWAITED && (row.unstarted() > 0 || at == last)) {
@@ -46,6 +46,22 @@ final class Accounting {
       }
     }
     return log;
+  }
+
+  static LineLog answered(LineLog log, String token) {
+    return log.with(
+        log.rows().stream()
+            .map(it -> it.hasTheToken(token) ? it.seenAs(Row.Sighting.GONE) : it)
+            .toList(),
+        log.sessions());
+  }
+
+  /** The line must have no login that could have sent the command but revoked ones. */
+  static LineLog stillOpen(LineLog log) {
+    LineLog open = used(log);
+    return open.with(
+        open.rows().stream().map(it -> it.seenAs(Row.Sighting.OPEN)).toList(),
+        open.sessions().withNoneGone());
   }
 
   private static LineLog used(LineLog log) {

@@ -81,10 +81,12 @@ public final class LoginBook {
     if (!mirror.view().names().takes(token, line)) {
       return false;
     }
-    if (line.kind() != LineKind.OWN_PORT) {
-      return true;
-    }
     Judge atAnyTime = judge(0);
+    if (line.kind() != LineKind.OWN_PORT) {
+      return !mirror.view().names().isBackAfterAClose(line)
+          || logOf(line, atAnyTime).rows().stream()
+              .noneMatch(row -> row.sighting() == Row.Sighting.OPEN);
+    }
     LineLog left = logOf(line, atAnyTime).leftBeside(mint, doubts.count());
     return left.rows().stream().noneMatch(row -> atAnyTime.fate(left, row).isDead());
   }
@@ -130,6 +132,18 @@ public final class LoginBook {
   public boolean account(SessionRecord record, long nowMs) {
     LineLog log = logOf(record.line(), judge(nowMs));
     if (log.rows().isEmpty() && !mayHaveLoggedIn(record.line().user())) {
+      return false;
+    }
+    if (record.kind() == SessionRecord.Kind.ANSWERED) {
+      keep(Accounting.answered(log, record.task()), nowMs);
+      return false;
+    }
+    if (record.kind() == SessionRecord.Kind.DENIED) {
+      Judge judge = judge(nowMs);
+      if (mirror.view().names().isBackAfterAClose(log.line())
+          && log.rows().stream().allMatch(row -> !row.isNamed() || judge.fate(log, row).isDead())) {
+        keep(Accounting.stillOpen(log), nowMs);
+      }
       return false;
     }
     LineLog after = Accounting.after(log, record.heardBy(nowMs), stranger(record.line()));

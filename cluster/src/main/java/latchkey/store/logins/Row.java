@@ -14,6 +14,7 @@ import latchkey.wire.Since;
  * @param setAside an admin took one off the list that never asks, before any mark had hit it. The
  *     shell may have gone on, so a mark lists it again
  * @param exec on a port of its own, whether it has been seen to open its shell
+ * @param sighting what its device has shown of its shell since it was revoked
  */
 public record Row(
     Serials serials,
@@ -23,7 +24,8 @@ public record Row(
     int unstarted,
     boolean listed,
     boolean setAside,
-    @Since(6) Exec exec) {
+    @Since(6) Exec exec,
+    @Since(6) Sighting sighting) {
 
   /** A {@link Minted} without the names, which its line has. */
   public record Serials(
@@ -60,6 +62,15 @@ public record Row(
     CAME
   }
 
+  /** What is known of a revoked login's shell, apart from its records. */
+  public enum Sighting {
+    NONE,
+    /** Its device has answered a Disconnect-Request for its whole line. */
+    GONE,
+    /** It has asked about a command since its name was closed. */
+    OPEN
+  }
+
   /** Whose logins a row stands for. */
   public enum Breadth {
     TOKEN,
@@ -79,7 +90,16 @@ public record Row(
             by.expiresAtMs(),
             token.serial(),
             token.mintIndex());
-    return new Row(serials, terms, Breadth.TOKEN, terms.index(), 1, true, false, Exec.UNCOUNTED);
+    return new Row(
+        serials,
+        terms,
+        Breadth.TOKEN,
+        terms.index(),
+        1,
+        true,
+        false,
+        Exec.UNCOUNTED,
+        Sighting.NONE);
   }
 
   /** A forgotten login, as a session that started then has described it. It gives no rights. */
@@ -97,7 +117,8 @@ public record Row(
         0,
         true,
         false,
-        Exec.UNCOUNTED);
+        Exec.UNCOUNTED,
+        Sighting.NONE);
   }
 
   public boolean isNamed() {
@@ -116,7 +137,7 @@ public record Row(
   }
 
   public Row withUnstarted(int count) {
-    return new Row(serials, terms, breadth, sinceIndex, count, true, setAside, exec);
+    return new Row(serials, terms, breadth, sinceIndex, count, true, setAside, exec, sighting);
   }
 
   Row asListed() {
@@ -124,15 +145,33 @@ public record Row(
   }
 
   Row asStopped() {
-    return new Row(serials, terms, breadth, sinceIndex, 0, false, setAside, exec);
+    return new Row(
+        serials,
+        terms,
+        breadth,
+        sinceIndex,
+        0,
+        false,
+        setAside,
+        exec,
+        sighting == Sighting.OPEN ? Sighting.NONE : sighting);
   }
 
   Row withSetAside(boolean aside) {
-    return new Row(serials, terms, breadth, sinceIndex, unstarted, listed, aside, exec);
+    return new Row(serials, terms, breadth, sinceIndex, unstarted, listed, aside, exec, sighting);
+  }
+
+  Row seenAs(Sighting seen) {
+    return new Row(serials, terms, breadth, sinceIndex, unstarted, listed, setAside, exec, seen);
+  }
+
+  boolean hasTheToken(String serial) {
+    return isNamed() && Long.toString(serials.token()).equals(serial);
   }
 
   Row withExec(Exec state) {
-    return new Row(serials, terms, breadth, sinceIndex, unstarted, listed, setAside, state);
+    return new Row(
+        serials, terms, breadth, sinceIndex, unstarted, listed, setAside, state, sighting);
   }
 
   public boolean mayBeOpen() {
@@ -148,12 +187,22 @@ public record Row(
             terms.lastMint(),
             terms.past(),
             terms.from());
-    return new Row(serials, ended, breadth, sinceIndex, unstarted, listed, setAside, exec);
+    return new Row(
+        serials, ended, breadth, sinceIndex, unstarted, listed, setAside, exec, sighting);
   }
 
   /** A row of its own for one of the tokens that this one stands for. */
   Row narrowedTo(long token) {
-    return new Row(serials.ofToken(token), terms, Breadth.TOKEN, sinceIndex, 0, true, false, exec);
+    return new Row(
+        serials.ofToken(token),
+        terms,
+        Breadth.TOKEN,
+        sinceIndex,
+        0,
+        true,
+        false,
+        exec,
+        Sighting.NONE);
   }
 
   boolean sharesASignInWith(Row other) {
@@ -175,6 +224,7 @@ public record Row(
         unstarted + other.unstarted,
         listed || other.listed,
         setAside || other.setAside,
-        exec);
+        exec,
+        sighting);
   }
 }

@@ -29,6 +29,12 @@ public record SessionRecord(Kind kind, Line line, String task, long id, long hea
     USE,
     /** It has asked to open. The task is the serial of the newest token on its line by then. */
     @Since(6)
-    EXEC
+    EXEC,
+    /** Its device has answered a Disconnect-Request. The task is the serial of its token. */
+    @Since(6)
+    ANSWERED,
+    /** It was denied a command as revoked, under a plain name that is not retired. */
+    @Since(6)
+    DENIED
   }
 }

@@ -105,6 +105,11 @@ public record Sessions(
     return with(List.of(), 0, started.isEmpty() ? last(MOST_ENDED, gone) : without(_ -> true).gone);
   }
 
+  /** One that was taken for ended is open, so its stop must count. */
+  Sessions withNoneGone() {
+    return with(started, untracked, List.of());
+  }
+
   Sessions owing(int stops) {
     return new Sessions(started, untracked, gone, stops, earlyStops, heard);
   }

@@ -26,7 +26,9 @@ import latchkey.server.Broker;
 import latchkey.store.LoginPage;
 import latchkey.store.LoginQuery;
 import latchkey.store.StoreCommand;
+import latchkey.store.logins.SessionRecord;
 import latchkey.store.shells.Scope;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,6 +83,10 @@ public final class Disconnector {
   private long passedIndex;
   private long passedNotices;
   private LocalLocks passedLocks = LocalLocks.NONE;
+  private boolean wasTheSender;
+
+  /** They bind the shells that a stand-in took, or that stayed here when their box moved. */
+  private volatile List<LoginQuery.RegionLocks> distantLocks = List.of();
 
   private Disconnector(
       Broker broker, Senders senders, int region, InetAddress from, Semaphore sockets) {
@@ -123,8 +129,13 @@ public final class Disconnector {
     Knowledge known = broker.knowledge();
     View view = known.view();
     LocalLocks locks = known.localLocks();
+    List<LoginQuery.RegionLocks> distant =
+        wasTheSender ? broker.roster().locksBeyond(region) : distantLocks;
     boolean marked =
-        view.index() != passedIndex || known.index() != passedNotices || locks != passedLocks;
+        view.index() != passedIndex
+            || known.index() != passedNotices
+            || locks != passedLocks
+            || !distant.equals(distantLocks);
     List<Layout.Shard> due =
         broker.layout().shards().stream()
             .filter(shard -> shard.region() == region)
@@ -144,10 +155,12 @@ public final class Disconnector {
     if (ahead < NEAR_THE_FRONT && !anyDeviceTakesThem(view.estate())) {
       return PERIOD;
     }
+    wasTheSender = ahead == 0;
     if (ahead > 0) {
       ledgers.values().forEach(Ledger::standBy);
       return ahead < NEAR_THE_FRONT ? STANDBY_PERIOD : FAR_BACK_PERIOD;
     }
+    distantLocks = distant;
     for (Layout.Shard shard : due) {
       pass(shard, marked);
     }
@@ -180,7 +193,11 @@ public final class Disconnector {
       LoginPage page;
       try {
         broker.onceKnownBy(shard).get();
-        page = broker.roster().list(shard, LoginQuery.toDisconnect("", ""), 0, after, PAGE).get();
+        page =
+            broker
+                .roster()
+                .list(shard, LoginQuery.toDisconnect("", "").under(distantLocks), 0, after, PAGE)
+                .get();
       } catch (ExecutionException shardIsSilent) {
         return;
       }
@@ -195,6 +212,7 @@ public final class Disconnector {
                 ledger.ended(request, result, nowMs());
                 sockets.release();
               }
+              noteTheAnswer(shard, request, result);
               closeIfEnded(shard, ledger, request.covers().getFirst(), result);
             });
         Thread.sleep(GAP);
@@ -259,7 +277,7 @@ public final class Disconnector {
     if (isTakenElsewhere(request)) {
       return false;
     }
-    var query = LoginQuery.toDisconnect(line.user(), line.device());
+    var query = LoginQuery.toDisconnect(line.user(), line.device()).under(distantLocks);
     long after = 0;
     do {
       long askedAtMs = nowMs();
@@ -294,11 +312,20 @@ public final class Disconnector {
                         .thenApply(
                             page ->
                                 request.covers().stream()
-                                    .allMatch(
-                                        due -> due.wasFollowedIn(page, broker.view().marks())))
+                                    .allMatch(due -> due.wasFollowedIn(page, broker.view())))
                         .exceptionally(_ -> false))
             .toList();
     return answers.stream().anyMatch(CompletableFuture::join);
+  }
+
+  /** So that no later sender ends a good shell for the sake of one that has gone. */
+  private void noteTheAnswer(Layout.Shard shard, Ledger.Request request, Exchange.Result result) {
+    List<SessionRecord> answered = request.covers().stream().flatMap(Due::asAnswered).toList();
+    if (!answered.isEmpty()
+        && (result.isAcknowledged() || result.outcome().equals(Exchange.Result.NAK))
+        && Feature.FINAL_ENDINGS.isOnAt(broker.view().level())) {
+      var _ = broker.roster().report(shard, answered);
+    }
   }
 
   /**

@@ -2,14 +2,17 @@ package latchkey.server.disconnect;
 
 import java.util.List;
 import java.util.stream.Stream;
+import latchkey.feed.View;
 import latchkey.model.Line;
 import latchkey.model.Marks;
 import latchkey.model.RadiusSession;
 import latchkey.store.Login;
 import latchkey.store.LoginPage;
+import latchkey.store.logins.SessionRecord;
 import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
 import latchkey.store.shells.ShellListing.UnnamedRow;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param marked a mark is meant for them, and they are not revoked merely for being inherited
  * @param besideLaterLogins some of those good logins came after that mark
  * @param stopped their stop records have come, which need not mean that their connection has ended
+ * @param answered their device has answered a request for their whole line
  * @param login null if they have lost their names
  */
 record Due(
@@ -30,6 +34,7 @@ record Due(
     boolean marked,
     boolean besideLaterLogins,
     boolean stopped,
+    boolean answered,
     @Nullable Login login) {
   /**
    * An heir's copy of a login is on another line, since it may be on another box.
@@ -49,11 +54,18 @@ record Due(
     }
   }
 
-  /**
-   * Whether another region lists a good login on the line, from after this one's stop or its mark.
-   */
-  boolean wasFollowedIn(LoginPage page, Marks marks) {
+  /** What tells its shard that the device has answered, unless that would say nothing new. */
+  Stream<SessionRecord> asAnswered() {
+    return Stream.ofNullable(login)
+        .filter(_ -> key.session().isEmpty() && !stopped && !answered)
+        .map(it -> Long.toString(it.token().serial()))
+        .map(serial -> new SessionRecord(SessionRecord.Kind.ANSWERED, key.line(), serial, 0, 0));
+  }
+
+  /** Whether it has likely gone, and another region lists a later good login on the line. */
+  boolean wasFollowedIn(LoginPage page, View view) {
     Login own = login;
+    boolean mayHaveBeenTried = marked && !Feature.FINAL_ENDINGS.isOnAt(view.level());
     return own != null
         && page.logins().stream()
             .filter(it -> !it.revoked())
@@ -62,7 +74,9 @@ record Due(
             .anyMatch(
                 it ->
                     stopped
-                        || (marked && !marks.singleOutAfter(own.token(), it.token().mintIndex())));
+                        || answered
+                        || (mayHaveBeenTried
+                            && !view.marks().singleOutAfter(own.token(), it.token().mintIndex())));
   }
 
   /** The page lists only what is revoked. */
@@ -97,6 +111,7 @@ record Due(
                     marked,
                     later,
                     listed.shells() == 0 && listed.seen().region().isPresent(),
+                    listed.answered(),
                     login));
   }
 
@@ -104,7 +119,7 @@ record Due(
     var whole = new Key(row.line(), "", "");
     if (row.scope() == Scope.PRINCIPAL && row.unasked()) {
       return Stream.of(
-          new Due(whole, row.seen(), !row.hitWhileOpen(), 0, false, false, false, null));
+          new Due(whole, row.seen(), !row.hitWhileOpen(), 0, false, false, false, false, null));
     }
     if (!row.line().isOverRadius()) {
       return Stream.empty();
@@ -115,6 +130,7 @@ record Due(
             : row.hitTasks().stream()
                 .map(it -> new Key(row.line(), RadiusSession.tokenIn(it), RadiusSession.idIn(it)))
                 .filter(key -> !key.session().isEmpty());
-    return keys.map(key -> new Due(key, row.seen(), true, row.shells(), true, false, false, null));
+    return keys.map(
+        key -> new Due(key, row.seen(), true, row.shells(), true, false, false, false, null));
   }
 }

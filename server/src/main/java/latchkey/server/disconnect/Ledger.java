@@ -17,6 +17,7 @@ import latchkey.model.Growths;
 import latchkey.model.Line;
 import latchkey.store.LoginPage;
 import latchkey.store.shells.Scope;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +83,9 @@ final class Ledger {
 
   private @Nullable Growths atTheFirstPage;
 
+  /** Whether shards note which requests their devices have answered. */
+  private boolean answersAreKept;
+
   /** Another server is the sender now. */
   synchronized void standBy() {
     isTakingOver = true;
@@ -105,6 +109,7 @@ final class Ledger {
   /** What to send for one page of a pass. Report each one's end. */
   synchronized List<Request> take(LoginPage page, View view, long nowMs) {
     expectsNews |= page.unnamed().stream().anyMatch(row -> row.scope() == Scope.DEVICE);
+    answersAreKept = Feature.FINAL_ENDINGS.isOnAt(view.level());
     Growths growths = view.growths();
     atTheFirstPage = requireNonNullElse(atTheFirstPage, growths);
     boolean mayHaveArrived = !growths.isAtRest() || !growths.equals(settled);
@@ -112,7 +117,8 @@ final class Ledger {
     for (Due due : Due.allIn(page, view.marks())) {
       Due.Key key = due.key();
       listed.add(key);
-      boolean mayHaveBeenTried = isTakingOver || (mayHaveArrived && !attempts.containsKey(key));
+      boolean mayHaveBeenTried =
+          !answersAreKept && (isTakingOver || (mayHaveArrived && !attempts.containsKey(key)));
       if (mayHaveBeenTried && due.marked() && due.besideLaterLogins() && key.session().isEmpty()) {
         takeForRefused(due, view, nowMs);
       }
@@ -234,7 +240,8 @@ final class Ledger {
 
   /**
    * Good shells are ended only to reach a marked one whose session is not known. One that its
-   * device could not find is likely gone, and none is a reason to end a shell that came later.
+   * device has answered for is gone. Below level 6 nobody may know of an answer, so none is a
+   * reason to end a shell that came later.
    */
   private boolean mayEndTheLine(Due due) {
     if (!due.besideGoodLogins()) {
@@ -243,9 +250,11 @@ final class Ledger {
     Attempt last = attempts.get(due.key());
     return due.key().session().isEmpty()
         && due.marked()
+        && !due.answered()
         && (last == null
             || (!last.refused()
-                && last.first().besideGoodLogins()
-                && due.shells() <= last.first().shells()));
+                && (answersAreKept
+                    || (last.first().besideGoodLogins()
+                        && due.shells() <= last.first().shells()))));
   }
 }

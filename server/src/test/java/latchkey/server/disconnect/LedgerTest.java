@@ -28,11 +28,13 @@ import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.store.Login;
 import latchkey.store.LoginPage;
+import latchkey.store.logins.SessionRecord;
 import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
 import latchkey.store.shells.ShellListing.UnnamedRow;
 import latchkey.store.shells.Whereabouts;
 import latchkey.wire.Bytes;
+import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,9 +49,10 @@ class LedgerTest {
   private final List<UnnamedRow> unnamed = new ArrayList<>();
   private long nowMs;
 
+  /** Shards note no answers at this level. */
   @BeforeEach
   void addDevices() {
-    mirror.step(new Delta.Raised(Level.NEWEST));
+    mirror.step(new Delta.Raised(Feature.FINAL_ENDINGS.level() - 1));
     edit(device("box", "192.0.2.1"), device("heir", "192.0.2.2"));
   }
 
@@ -190,6 +193,32 @@ class LedgerTest {
   }
 
   @Test
+  void onceShardsNoteAnswersOnlyAnAnswerSparesALaterGoodShell() {
+    mirror.step(new Delta.Raised(Level.NEWEST));
+    mirror.step(new Delta.Marked(List.of(Mark.revoke(Subject.principal("alice")))));
+    logins.addAll(List.of(login("box", 1, true), answered(login("heir", 2, true))));
+
+    assertThat(pass(ENDED_LINE)).containsExactly("box ");
+
+    assertThat(runFor(600, NAK)).isEmpty();
+    assertThat(Due.allIn(page(), mirror.view().marks()).stream().flatMap(Due::asAnswered))
+        .map(SessionRecord::task)
+        .containsExactly("1");
+  }
+
+  @Test
+  void andSilenceDoesNot() {
+    mirror.step(new Delta.Raised(Level.NEWEST));
+    mirror.step(new Delta.Marked(List.of(Mark.revoke(Subject.principal("alice")))));
+    logins.add(login("box", 1, false));
+    pass(SILENCE);
+
+    logins.set(0, login("box", 1, true));
+
+    assertThat(runFor(600, NAK)).containsExactly("box ");
+  }
+
+  @Test
   void aGoodLoginInAnotherRegionCountsOnlyIfItCameAfterTheMark() {
     logins.add(login("box", 1, false));
     mirror.step(
@@ -210,7 +239,7 @@ class LedgerTest {
               0);
       assertThat(
               due.wasFollowedIn(
-                  new LoginPage(List.of(good), List.of(), 0, List.of()), mirror.view().marks()))
+                  new LoginPage(List.of(good), List.of(), 0, List.of()), mirror.view()))
           .isEqualTo(minted == mirror.index());
     }
   }
@@ -255,7 +284,8 @@ class LedgerTest {
     runFor(6, ENDED_SESSION);
     assertThat(ledger.hasEndedAllBeside(due)).isTrue();
     assertThat(
-            ledger.hasEndedAllBeside(new Due(due.key(), SEEN, false, 2, true, false, false, null)))
+            ledger.hasEndedAllBeside(
+                new Due(due.key(), SEEN, false, 2, true, false, false, false, null)))
         .isFalse();
   }
 
@@ -370,6 +400,19 @@ class LedgerTest {
         Whereabouts.UNKNOWN,
         tasks.stream().skip(1).toList(),
         besideGoodLogins ? mirror.index() : 0);
+  }
+
+  private static LoginPage.Listed answered(LoginPage.Listed it) {
+    return new LoginPage.Listed(
+        it.login(),
+        true,
+        it.lineRefusal(),
+        1,
+        SEEN,
+        it.where(),
+        List.of(),
+        it.newestGoodMint(),
+        true);
   }
 
   private static UnnamedRow row(String device, Scope scope) {

@@ -92,17 +92,28 @@ final class Lines {
     return revocations.mayKill(login.mint(), request.endedMs())
         || names.mayBeEnded(login, judge.redemptionViews(login).through(now))
         || mayLoseItsPort(login, request)
-        || mayMeetALogout(login, request)
+        || mayBeOnAnothersPort(login, request)
         || judge.upgrade().mayEnd(login, now, request.endedMs());
   }
 
-  /** Its record has taken another's address, where a shell of the same user may have logged out. */
-  private boolean mayMeetALogout(Login login, Attempt<?> request) {
+  /**
+   * From level 6, an IOS login under a standing name ends if its record takes an address that
+   * another has had.
+   */
+  private boolean mayBeOnAnothersPort(Login login, Attempt<?> request) {
+    Span now = judge.views(request);
+    Prefix address = request.source();
+    String device = login.mint().device().name();
     return login.box().hasOwnPorts()
+        && (login.hasThePlainName() || login.hasTheStandingName())
+        && now.to() > judge.world().history().lastBeforeMarksOnBoxes
         && inventory
-            .stepsIn(judge.views(login.mint().attempt()).through(judge.views(request)))
-            .anyMatch(step -> step.passesOn(request.source()))
-        && revocations.mayLogOut(login.principal(), request.endedMs());
+            .stepsIn(judge.views(login.mint().attempt()).through(now))
+            .anyMatch(step -> step.passesOn(address) && step.after().nameAt(address).equals(device))
+        && inventory
+            .in(new Span(0, now.to()))
+            .map(version -> version.nameAt(address))
+            .anyMatch(name -> !name.isEmpty() && !name.equals(device));
   }
 
   /** On a port of its own, whatever revokes one login denies all that share the port. */

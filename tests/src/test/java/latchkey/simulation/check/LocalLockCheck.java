@@ -8,14 +8,15 @@ import static latchkey.simulation.Invariant.P15_ITS_AUTHOR_IS_JUDGED_AGAIN;
 import static latchkey.simulation.Invariant.P15_THE_LOCALLY_LOCKED_ARE_DENIED;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import latchkey.model.Device;
+import latchkey.model.Drain;
 import latchkey.model.Mark;
 import latchkey.model.Subject;
 import latchkey.simulation.Tally;
@@ -93,19 +94,29 @@ final class LocalLockCheck {
         .anyMatch(record -> movesAfter(lock).anyMatch(move -> takesABoxOf(record, move, lock)));
   }
 
-  /** Whether drains since the author's sign-in lead from the lock's region to the server's. */
+  /**
+   * Whether drains since the lock was sent lead from its region to the server's. A drained region
+   * gives its locks to whichever keeps its devices, and a region that devices leave to their next.
+   */
   private boolean hasFollowedADrain(LockHere lock, Server server) {
-    var since = new Span(lock.author.epoch(), Long.MAX_VALUE);
-    var reached = new HashSet<>(Set.of(lock.region));
+    long sentAt = lock.attempts.stream().mapToLong(Attempt::markIndex).min().orElse(0);
+    Long first = history.drains.floorKey(sentAt);
+    List<Drain> drains =
+        history.drains.tailMap(first == null ? sentAt : first, true).values().stream()
+            .flatMap(it -> it.all().stream())
+            .toList();
+    var reached = new HashSet<>(Set.of(Region.ALL.indexOf(lock.region)));
     for (int hop = 1; hop < Region.ALL.size(); hop++) {
-      for (Region region : Region.ALL) {
-        Set<Region> homes = new Homes(world).of(region.label(), since);
-        if (reached.contains(region) || !Collections.disjoint(reached, homes)) {
-          reached.addAll(homes);
+      for (Drain drain : drains) {
+        if (reached.contains(drain.plan().region()) && drain.isMoving()) {
+          reached.add(drain.from());
+        }
+        if (reached.contains(drain.isMoving() ? drain.from() : drain.plan().region())) {
+          reached.add(drain.to());
         }
       }
     }
-    return reached.contains(server.region());
+    return reached.contains(Region.ALL.indexOf(server.region()));
   }
 
   private boolean takesABoxOf(Device record, Move move, LockHere lock) {

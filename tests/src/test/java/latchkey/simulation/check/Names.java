@@ -3,6 +3,7 @@ package latchkey.simulation.check;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.LineKind;
 import latchkey.model.Platform;
@@ -75,11 +76,29 @@ final class Names {
       return true;
     }
     if (login.hasThePlainName()) {
-      return mayShareLines(device, sinceTheMint) && mayLackThePlainName(login, span);
+      return mayShareLines(device, sinceTheMint)
+          && (mayLackThePlainName(login, span) || mayMeetAMissedShell(login, span));
     }
     return !(login.hasTheOfferedName() || login.hasTheStandingName())
         || judge.upgrade().mayPrecede(sinceTheMint)
         || mayBeRetired(login, sinceTheMint);
+  }
+
+  /** From level 6, a revoked shell that asks after the close of its name keeps its line. */
+  private boolean mayMeetAMissedShell(Login login, Span span) {
+    History history = judge.world().history();
+    return span.to() > history.lastBeforeMarksOnBoxes
+        && !login.box().isLinux()
+        && history.logins.stream()
+            .filter(other -> other != login && other.box() == login.box())
+            .filter(other -> Lines.mayShare(other, login, login.mint().device()))
+            .flatMap(other -> other.shells.stream())
+            .flatMap(shell -> Stream.concat(shell.commands.stream(), shell.execs.stream()))
+            .filter(asked -> !asked.outcome().isYes() && asked.sentMs() <= login.decidedMs())
+            .anyMatch(
+                asked ->
+                    history.closes.stream()
+                        .anyMatch(it -> it.isSaved() && it.index() <= judge.views(asked).to()));
   }
 
   boolean mayLackThePlainName(Login login, Span span) {

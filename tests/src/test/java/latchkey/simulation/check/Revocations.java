@@ -35,8 +35,10 @@ final class Revocations {
 
   private final List<SavedMark> marks = new ArrayList<>();
 
-  /** The locks that may have followed a box to another record. Nobody here releases them. */
-  private final List<SavedMark> passed = new ArrayList<>();
+  /** A lock that may have followed a box, as a mark of the edit's, and under its own number. */
+  private record Passed(SavedMark onTheHeir, long number) {}
+
+  private final List<Passed> passed = new ArrayList<>();
 
   private final List<LockHere> localLocks;
   private final Map<Subject, History.Mint> tokens = new HashMap<>();
@@ -98,20 +100,52 @@ final class Revocations {
         step.before().at(address).ifPresent(it -> holders.put(address, it.name()));
         String giver = holders.get(address);
         String heir = step.after().nameAt(address);
-        if (giver != null && !heir.isEmpty() && !heir.equals(giver)) {
+        if (giver != null
+            && !heir.isEmpty()
+            && !heir.equals(giver)
+            && step.index() > history.lastBeforeMarksOnBoxes) {
           var mark = new Mark(Mark.Kind.LOCK, Subject.device(heir), 0);
+          var onTheHeir = new SavedMark(mark, step.index(), sentMs(step));
           standingAt(step.index(), Subject.device(giver))
-              .forEach(lock -> passed.add(new SavedMark(mark, step.index(), lock.sentMs)));
+              .forEach(number -> passed.add(new Passed(onTheHeir, number)));
         }
       }
     }
   }
 
-  private List<SavedMark> standingAt(long index, Subject subject) {
-    return Stream.concat(marks.stream(), passed.stream())
-        .filter(lock -> lock.is(Mark.Kind.LOCK, subject) && lock.index < index)
-        .filter(lock -> !any(it -> releases(it, lock, lastWithOneLock) && it.index < index))
-        .toList();
+  private long sentMs(Inventory.Step step) {
+    return history.moves.stream()
+        .map(move -> move.change)
+        .filter(change -> change.saved() != null && change.index() == step.index())
+        .mapToLong(Change::firstSentMs)
+        .min()
+        .orElseThrow();
+  }
+
+  /** The numbers of the locks on it just before this index. */
+  private List<Long> standingAt(long index, Subject subject) {
+    Stream<Long> own =
+        marks.stream()
+            .filter(lock -> lock.is(Mark.Kind.LOCK, subject) && lock.index < index)
+            .filter(lock -> !any(it -> releases(it, lock, lastWithOneLock) && it.index < index))
+            .map(SavedMark::index);
+    Stream<Long> inherited =
+        passedTo(subject, index - 1).filter(it -> it.onTheHeir.index < index).map(Passed::number);
+    return Stream.concat(own, inherited).distinct().toList();
+  }
+
+  /** Those that were not released up to this index. */
+  private Stream<Passed> passedTo(Subject heir, long index) {
+    return passed.stream()
+        .filter(lock -> lock.onTheHeir.is(Mark.Kind.LOCK, heir))
+        .filter(
+            lock ->
+                !any(
+                    it ->
+                        it.is(Mark.Kind.UNLOCK, heir)
+                            && it.mark.lock() == lock.number
+                            && lock.onTheHeir.index < it.index
+                            && it.index <= index));
   }
 
   /** Gives the subject and the index of each revocation and lock. */
@@ -150,11 +184,6 @@ final class Revocations {
     return logout != null && logout.index <= index;
   }
 
-  boolean mayLogOut(String principal, long byMs) {
-    return logouts.values().stream()
-        .anyMatch(it -> it.mark.subject().principal().equals(principal) && it.sentMs <= byMs);
-  }
-
   /** When its logout was first sent, or NEVER. */
   long logoutMs(SignIn signIn) {
     SavedMark logout = logouts.get(signIn.subject());
@@ -178,7 +207,7 @@ final class Revocations {
   }
 
   boolean mayKill(History.Mint mint, long byMs) {
-    return Stream.concat(marks.stream(), passed.stream())
+    return Stream.concat(marks.stream(), passed.stream().map(Passed::onTheHeir))
         .anyMatch(
             saved ->
                 saved.sentMs <= byMs
@@ -211,7 +240,7 @@ final class Revocations {
   /** By a lock that had been sent by then, and was not released up to this index. */
   boolean mayLock(Subject subject, long index, long byMs) {
     return mayLockLocally(subject, index, byMs)
-        || passed.stream().anyMatch(it -> it.is(Mark.Kind.LOCK, subject) && it.sentMs <= byMs)
+        || passedTo(subject, index).anyMatch(it -> it.onTheHeir.sentMs <= byMs)
         || any(
             lock ->
                 lock.is(Mark.Kind.LOCK, subject)

@@ -105,5 +105,8 @@ final class ServerWatch {
     } else {
       history.lastWithOneLock = Math.max(history.lastWithOneLock, view.index());
     }
+    if (!Feature.MARKS_ON_BOXES.isOnAt(view.level())) {
+      history.lastBeforeMarksOnBoxes = Math.max(history.lastBeforeMarksOnBoxes, view.index());
+    }
   }
 }

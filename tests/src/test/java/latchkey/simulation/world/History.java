@@ -70,6 +70,9 @@ public final class History {
   /** The highest index that was seen while a newer lock still replaced an older one. */
   public long lastWithOneLock;
 
+  /** The highest index at which a server had no level 6. */
+  public long lastBeforeMarksOnBoxes;
+
   /** The lowest that was seen since. */
   public long firstWithSeparateLocks = Long.MAX_VALUE;
 
