@@ -10,6 +10,7 @@ import sys
 
 sys.dont_write_bytecode = True
 
+import re
 import socketserver
 import struct
 import threading
@@ -84,7 +85,9 @@ class Case:
             named = self.silent["address"] + " " in said
             self.check("the report names the box that never asks", named, True)
             if self.place != "upstream":
-                doubted = [it for it in (self.user["id"], *self.tokens[:2]) if f"of {it} " in said]
+                doubted = re.findall(r"No open login of (\S+)", said)
+                if self.tokens[2] in doubted and self.radius.ends_within(self.session, 0.1):
+                    doubted.remove(self.tokens[2])  # Its disconnect came before the report.
                 self.check("the ids of open logins that it doubts", doubted, [])
         elif self.way == "nothing":
             said = lab.order("revoke", f"sign-in:{'0' * 16}:{name}")
@@ -122,8 +125,9 @@ class Case:
             "a disconnect", self.radius.ends_within(self.session, 15 * revoked + 0.1), revoked
         )
         # A stand-in's home also lists the session that it has heard of, with no login.
-        rows = [it for it in self.rows() if self.place != "stand-in" or "token" in it]
-        states = [it["state"] for it in rows if it["address"] == self.silent["address"]]
+        rows = [it for it in self.rows() if it["address"] == self.silent["address"]]
+        twins = [it for it in rows if self.place == "stand-in" and "token" not in it]
+        states = [it["state"] for it in rows if it not in twins[: self.way != "close"]]
         self.check("the listing", states, STATES.get(self.in_effect(), ["unstoppable"]))
 
     def judge_the_command(self):

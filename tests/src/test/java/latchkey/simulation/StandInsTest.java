@@ -107,7 +107,11 @@ class StandInsTest {
     world.runFor(ofSeconds(5));
 
     long askedAtMs = world.scheduler().nowMs();
+    var probing = world.history().mint(east.server(), signedIn, ROUTER).attempt();
     assertThat(east.tryMint(signedIn, ROUTER)).isEqualTo(NO_STORE);
+    assertThat(world.scheduler().nowMs() - askedAtMs).isLessThan(100);
+    // Only a probe of its own can tell it from the mint that follows the heal.
+    assertThat(probing.await()).isEqualTo(NO_STORE);
     assertThat(world.scheduler().nowMs() - askedAtMs).isLessThan(1100);
 
     world.heal();

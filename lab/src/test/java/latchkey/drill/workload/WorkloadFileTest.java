@@ -34,6 +34,16 @@ class WorkloadFileTest {
   }
 
   @Test
+  void everyFullSizeWorkloadCanBeRead() throws IOException {
+    try (var files = Files.newDirectoryStream(Path.of("bench"), "*.json")) {
+      assertThat(files.iterator())
+          .toIterable()
+          .contains(Path.of("bench/crowd-storm.json"))
+          .allMatch(file -> WorkloadFile.read(file, 1, OptionalLong.empty()).sessionsPerS() > 0);
+    }
+  }
+
+  @Test
   void aTinyScaleKeepsEveryPlatformAndRole() {
     assertThat(WorkloadFile.read(STORM, 0.0001, OptionalLong.empty()).fleet())
         .isEqualTo(new Workload.Fleet(42, 4, 4, 1));

@@ -34,7 +34,9 @@ final class Leadership {
     }
 
     void heard() {
-      heardAtMs = member.process.monotonicMs();
+      if (!abandoned) {
+        heardAtMs = member.process.monotonicMs();
+      }
     }
 
     /** After a refusal, {@code index} is where the follower's log may still match. */

@@ -159,16 +159,9 @@ public final class RaftModel implements ReplicatedLog {
       return;
     }
     long reached = write(append);
-    // The real log answers a heartbeat without waiting for its disk.
-    if (process.machine().slowSyncMs() > 0
-        && process.machine().isWellConnected()
-        && sender.process.machine().isWellConnected()
-        && process
-            .machine()
-            .identity()
-            .region()
-            .equals(sender.process.machine().identity().region())) {
-      progress.heard();
+    if (append.entries().isEmpty() && process.machine().slowSyncMs() > 0) {
+      // The real log answers a heartbeat without waiting for its disk.
+      send(sender, 0, progress::heard);
     }
     syncer.whenKept(
         () -> {
