@@ -16,5 +16,7 @@ Each login leaves a link to its socket in the run's folder, and a reset ends all
 | A process for each key | Chosen. A play with two keys holds two shells |
 
 **Wrong guesses.** Our first fix for the delegate made its script exit 0, but only because the task now failed before it minted. The play's own exit code showed that. A second tester then found that we had checked the address and not the port.
+A third found ssh's arguments, where a `ProxyCommand` or `-o Port` picks the host. The guard now goes by a pattern over the delegate's variables, and not by a list. Expanding them again under the right name would spare the failure, but `network_cli` takes some from the play's context, which Ansible has already expanded.
+That tester also found that the guard failed a good play on `localhost`, for which `latchkey_device` was undefined. An undefined one now equals no delegate's.
 
-**Tests.** `AnsibleIT.aTemplateForTheDeviceNamesTheDelegate` and `eachKeyHasItsOwnShellThroughNetworkCliAndAResetEndsBoth`. Only the script covers containers. The change ran on ansible-core 2.14 alone.
+**Tests.** `AnsibleIT.aDelegateNeedsNoDeviceForTheFirstHostAndTakesNoneOfItsArguments`, `AnsibleIT.aTemplateForTheDeviceNamesTheDelegate` and `eachKeyHasItsOwnShellThroughNetworkCliAndAResetEndsBoth`. Only the script covers containers. The change ran on ansible-core 2.14 alone.

@@ -19,3 +19,5 @@ The pipe is kept full of lines. Opening it anew for each reader would race the l
 ## Tests
 
 `test_a_blank_key_is_not_taken_for_none`, `PythonClientIT`, and `SshIT.asItsOwnProxyCommandItHasTheJobsKeyAndFailsAtAQuestion`.
+
+**A second tester** left the key blank in YAML's way, as `latchkey_key:`. Ansible takes a null for no value, so a read-only job's play configured a router as the signed-in operator. The plugins now turn it into a blank key. `AnsibleIT.aRefusalSaysWhyAndNoTokenIsSentTwice` has the case.

@@ -1,12 +1,18 @@
 """What both connection plugins share."""
 
 import hashlib
+import re
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 from ansible.constants import DEFAULT_LOCAL_TMP
-from ansible.errors import AnsibleAuthenticationFailure, AnsibleConnectionFailure, AnsibleError
+from ansible.errors import (
+    AnsibleAuthenticationFailure,
+    AnsibleConnectionFailure,
+    AnsibleError,
+    AnsibleUndefinedVariable,
+)
 from ansible.parsing.dataloader import DataLoader
 from ansible.plugins.connection import ConnectionBase
 from ansible.template import Templar
@@ -19,7 +25,11 @@ except ImportError:
     ) from None
 
 
-_ADDRESSING = [f"ansible_{of}{it}" for of in ("", "ssh_", "paramiko_") for it in ("host", "port")]
+# The variables that can decide where a connection goes.
+_ADDRESSING = re.compile(
+    r"ansible_(host|port)"
+    r"|ansible_(ssh|scp|sftp|paramiko|libssh)_\w*(host|port|args|executable|command|config_file)"
+)
 
 
 def digest(*parts: object) -> str:
@@ -33,19 +43,24 @@ def _device_of_delegate(delegate: str, variables: dict[str, Any]) -> str:
     def value(name: str, among: dict[str, Any]) -> Any:
         return Templar(loader=DataLoader(), variables=among).template(among.get(name, ""))
 
+    def if_defined(name: str, among: dict[str, Any]) -> Any:
+        with suppress(AnsibleUndefinedVariable):
+            return value(name, among)
+
     given = variables["ansible_delegated_vars"][delegate]
     meant = {**given, "inventory_hostname": delegate}
-    if any(value(it, given) != value(it, meant) for it in _ADDRESSING):
-        raise AnsibleError(
-            f"The address of {delegate} depends on inventory_hostname, so a delegated task would"
-            " take its token to another host. Use inventory_hostname_short"
-        )
+    for name in filter(_ADDRESSING.fullmatch, given):
+        if if_defined(name, given) != if_defined(name, meant):
+            raise AnsibleError(
+                f"The {name} of {delegate} depends on inventory_hostname, so a delegated task could"
+                " take its token to another host. Use inventory_hostname_short"
+            )
     device = value("latchkey_device", meant) or delegate
     hosts = variables["hostvars"]
     its_own = hosts[delegate].get("latchkey_device") if delegate in hosts else None
     if (
         delegate != variables["inventory_hostname"]
-        and device == value("latchkey_device", variables)
+        and device == if_defined("latchkey_device", variables)
         and device != (its_own or delegate)
     ):
         raise AnsibleError(
@@ -62,6 +77,9 @@ class Minting(ConnectionBase):
     ) -> None:
         super().set_options(task_keys=task_keys, var_options=var_options, direct=direct)
         self._delegate = (task_keys or {}).get("delegate_to")
+        if (var_options or {}).get("latchkey_key", "") is None:
+            # Ansible takes a null for no value at all, and the last login would be used.
+            self.set_option("latchkey_key", "")
         if not self.get_option("latchkey_run_folder"):
             self.set_option("latchkey_run_folder", DEFAULT_LOCAL_TMP)
 

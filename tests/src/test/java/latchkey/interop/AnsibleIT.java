@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import latchkey.config.LabFile;
 import latchkey.lab.AuditLog;
+import latchkey.lab.FleetSize;
 import latchkey.lab.Lab;
 import latchkey.lab.LabOptions;
 import org.junit.jupiter.api.AfterAll;
@@ -40,7 +41,8 @@ class AnsibleIT {
 
   @BeforeAll
   static void start() throws Exception {
-    lab = Lab.up(labDir, new LabOptions().brief().servers(1));
+    var fleet = new FleetSize(42, 20, 40, List.of(1.0, 1.0, 1.0));
+    lab = Lab.up(labDir, new LabOptions().brief().servers(1).fleet(fleet));
     List<String> names = IntStream.range(0, HOSTS).mapToObj(n -> "host-" + n).toList();
     linux = LinuxHosts.add(labDir, lab.file(), names);
     operators = lab.file().jobs().stream().filter(it -> it.role().equals("operator")).iterator();
@@ -153,6 +155,28 @@ class AnsibleIT {
   }
 
   @Test
+  void aDelegateNeedsNoDeviceForTheFirstHostAndTakesNoneOfItsArguments() throws Exception {
+    startHost("alias asset=host-1", "host-1");
+    Files.writeString(
+        home.resolve("from-here.yaml"),
+        """
+        - hosts: localhost
+          gather_facts: no
+          vars: {latchkey_device: "{{ asset }}", ansible_connection: latchkey.tokens.ssh}
+          tasks: [{raw: show clock, delegate_to: alias}]
+        """);
+    Files.writeString(
+        home.resolve("relay.yaml"),
+        "ansible_ssh_extra_args: -o SetEnv=TO={{ inventory_hostname }}");
+
+    station.succeed(PLAY + "from-here.yaml");
+    assertThat(station.run(PLAY + "from-here.yaml -e @relay.yaml").output())
+        .contains("ansible_ssh_extra_args of alias depends on inventory_hostname");
+
+    assertOneSignInAndLogins(1);
+  }
+
+  @Test
   void eachKeyHasItsOwnShellThroughNetworkCliAndAResetEndsBoth() throws Exception {
     Tool.CISCO_IOS.require();
     LabFile.Job other =
@@ -191,6 +215,7 @@ class AnsibleIT {
 
     assertThat(station.run(EXAMPLE + " -e latchkey_device=nowhere").output())
         .contains("Latchkey gave no token for nowhere", "no such device");
+    assertThat(station.run(EXAMPLE + " -e '{latchkey_key: null}'").output()).contains("is blank");
     assertThat(hosts.getFirst().passwords()).isEmpty();
 
     assertThat(station.run(EXAMPLE + " -e latchkey_device=host-1").status()).isNotZero();
