@@ -9,7 +9,7 @@ A step took its lines out of service before the receiver had them. The sender no
 - The receiver may have given a port to a newer login. So the sender holds every port in doubt, and any later revocation of its user ends it.
 - The receiver might close a line. So it refuses to while the step is under way.
 - A server in a cut does not ask. In one history the receiver never got the parcel. In the other it did, the step was done, and an admin has closed the line. The cut region sees the same in both, so it denies.
-  Outside, the receiver has no parcel to judge by. So these shells still stop while the **sender** is cut off.
+  Outside, the receiver has no parcel to judge by. So these shells still stopped while the **sender** was cut off. [That argument was wrong](k147-a-cut-sender-keeps-its-shells.md).
 
 Our first version gave the sender a whole hold of its own, so a denial could take 2.25 s. Five of 150 fresh seeds of `--draining` showed that, and nothing else.
 
@@ -21,7 +21,6 @@ A token that has expired still needs the former host, since it may be a stand-in
 | Seed of `--draining` at 0.5.0 | What its story suggests |
 |---|---|
 | 909150129 | The token had come home, and its former host was being drained itself. This fix covers that |
-| 909151313 | A Junos login while its home was cut off, after a loss and an undrain. Not traced further |
-| 909150117, 909150349 | Not traced |
+| 909150117, 909150349, 909151313 | [Traced later](k147-three-seeds-of-the-fifth-release.md) |
 
 **Tests.** `StalledStepTest.theSenderServesTheStepsShellsWhileTheReceiverIsCutOff` and `itsOlderLoginRevivesNoShellThatTheReceiverLetOntoThePort`, and `DrainTest.aTokenThatAnUndrainBroughtHomeNeedsNoFormerHost`.

@@ -117,7 +117,8 @@ final class DrainTransfers {
   Optional<LineSummary> yesForOutgoing(Line line, View by, long nowMs) {
     if (!answersForOutgoing
         || !isCarried(line)
-        || (line.kind() == LineKind.OWN_PORT && by.marks().hasALogoutOf(line.user()))) {
+        || (line.kind() == LineKind.OWN_PORT
+            && by.marks().newestLogoutOf(line.user()) > leftAtIndex)) {
       return Optional.empty();
     }
     if (outgoingLines == null) {
@@ -323,7 +324,7 @@ final class DrainTransfers {
       hold(
           Parcel.pack(
               label,
-              tokens.sendAbroad(tokensOf(drain, leaving), drain.receiverOf(step), label),
+              tokens.sendAbroad(tokensOf(drain, leaving), drain.receiverOf(step), label, nowMs),
               receiptsOf(drain, step),
               tokens.newestMint(),
               named().remove(leaving, line -> goesWith(drain, regionOf(line))),

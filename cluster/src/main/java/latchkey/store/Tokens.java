@@ -279,13 +279,21 @@ final class Tokens {
   }
 
   /** Gives up the unspent tokens of these devices to that shard. */
-  List<Unspent> send(Predicate<String> devices, int shard, Growth.Step step) {
-    return forward(drop(devices), shard, step, Optional.empty());
+  List<Unspent> send(Predicate<String> devices, int shard, Growth.Step step, long nowMs) {
+    return forward(unexpired(drop(devices), nowMs), shard, step, Optional.empty());
   }
 
   /** Gives up these unspent tokens to a shard of another region. */
-  List<Unspent> sendAbroad(Predicate<Unspent> which, Layout.Shard shard, Growth.Step step) {
-    return forward(dropIf(which), shard.number(), step, Optional.of(shard));
+  List<Unspent> sendAbroad(
+      Predicate<Unspent> which, Layout.Shard shard, Growth.Step step, long nowMs) {
+    return forward(unexpired(dropIf(which), nowMs), shard.number(), step, Optional.of(shard));
+  }
+
+  /** One that has expired may have been refused, and another shard's clock may be behind (P2). */
+  private List<Unspent> unexpired(List<Unspent> tokens, long nowMs) {
+    return Feature.STEPS_WITHOUT_CLOCKS.isOnAt(mirror.level())
+        ? tokens.stream().filter(it -> nowMs < it.expiresAtMs()).toList()
+        : tokens;
   }
 
   /** Before receipts follow their devices, and for the rest of a drain that began then. */

@@ -345,7 +345,7 @@ final class Transfers {
       outgoing =
           Parcel.pack(
               growth.step(last),
-              tokens.send(leaving, growth.receiverOf(last), growth.step(last)),
+              tokens.send(leaving, growth.receiverOf(last), growth.step(last), nowMs),
               List.of(),
               tokens.newestMint(),
               freight().remove(leaving),

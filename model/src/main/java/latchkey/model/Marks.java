@@ -143,7 +143,11 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
 
   /** Whether any of the principal's sign-ins has logged out since the horizon. */
   public boolean hasALogoutOf(String principal) {
-    return credentials.indexOf(LOGOUT + ownerId(principal, "")) != 0;
+    return newestLogoutOf(principal) != 0;
+  }
+
+  public long newestLogoutOf(String principal) {
+    return credentials.indexOf(LOGOUT + ownerId(principal, ""));
   }
 
   /** The index of its logout, or 0. Below feature level 5, only a job's sign-in can have one. */

@@ -25,6 +25,7 @@ import latchkey.lab.Lab;
 import latchkey.lab.LabOptions;
 import latchkey.lab.demo.TestFleet;
 import latchkey.runtime.Patience;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -130,6 +131,13 @@ class UpstreamIT {
     assertThat(latchkey("audit", "--device", router, "--event", "upstream").output())
         .contains("user=not-a-principal", "outcome=denied", "outcome=abandoned", "request=enable")
         .doesNotContain(PASSWORD, "typed-in-the-wrong-order");
+  }
+
+  @Test
+  @KnownIssue
+  void anOldAccountThatOnlyLooksTaggedIsPassedOn() throws Exception {
+    add("ios", "old");
+    assertThat(shellOf("_adm.jstevens").logIn(PASSWORD)).startsWith("PASS");
   }
 
   @Test

@@ -27,6 +27,7 @@ import latchkey.model.Edit;
 import latchkey.model.Platform;
 import latchkey.model.Subject;
 import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Close;
 import latchkey.simulation.world.Drainage;
 import latchkey.simulation.world.Listing;
 import latchkey.simulation.world.Member;
@@ -148,6 +149,27 @@ class DrainTest {
     }
   }
 
+  /** The host's own token is older in its queue, so the expired one is still there. */
+  @InWorlds
+  void aTokenThatTheHostRefusedAsExpiredDoesNotWorkByTheSlowerClockAtHome(long seed) {
+    begin(World.threeRegions(seed, Map.of("token_lifetime", "60s")));
+    admin.storesOf(EAST).forEach(it -> it.machine().setClockError(40_000));
+    world.runFor(ofSeconds(10));
+    var signIn = west.signIn(BACKUP);
+    IntStream.range(0, 20).forEach(_ -> west.logIn(signIn, ROUTER));
+    Shell shell = west.connect(signIn, ROUTER);
+    for (Platform platform : List.of(Platform.IOS, Platform.NXOS, Platform.EOS, Platform.LINUX)) {
+      east.connect(signIn, Population.device(EAST, platform));
+    }
+    admin.move(WEST, EAST);
+    world.runFor(ofSeconds(21));
+    assertThat(west.redeem(shell)).isEqualTo(UNKNOWN_TOKEN);
+
+    admin.move(WEST, WEST);
+
+    assertThat(west.redeem(shell)).isEqualTo(UNKNOWN_TOKEN);
+  }
+
   @InWorlds
   void aServerOfADrainedRegionKeepsItsPortsClosedUntilItCanServe(long seed) {
     begin(World.threeRegions(seed, Map.of("snapshot_interval", "1s")));
@@ -248,6 +270,27 @@ class DrainTest {
     admin.move(WEST, WEST);
 
     assertThat(open).map(it -> east.run(it, COMMAND)).containsOnly(PERMITTED);
+  }
+
+  /** The host has minted fewer tokens, so its token seems older than the west's last login. */
+  @InWorlds
+  void aClosedLoginInALostRegionBarsNoTokenThatComesHomeToItsPort(long seed) {
+    begin(World.threeRegions(seed));
+    var thief = west.signIn(BACKUP);
+    IntStream.range(0, 5).forEach(_ -> west.open(west.connect(thief, ROUTER, "tty0")));
+    callLostInACut();
+    assertThat(east.revoke(BACKUP)).isEqualTo(SAVED);
+    world.heal();
+    world.runFor(ofSeconds(10));
+    assertThat(Close.now(east, Subject.principal(BACKUP))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    Shell shell = east.connect(east.signIn(BACKUP), ROUTER, "tty0");
+
+    admin.move(WEST, WEST);
+
+    assertThat(shell.name()).isEqualTo(BACKUP);
+    assertThat(west.redeem(shell).isYes()).isTrue();
+    assertThat(west.run(shell, COMMAND)).isEqualTo(PERMITTED);
   }
 
   @InWorlds

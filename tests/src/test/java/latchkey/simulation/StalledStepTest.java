@@ -105,6 +105,7 @@ class StalledStepTest {
     Shell good = west.logIn(BACKUP, ROUTER);
     Shell revoked = west.logIn(DEPLOY, ROUTER);
     assertThat(west.revoke(revoked)).isEqualTo(SAVED);
+    assertThat(new Holder(west.server(), west.signIn(BACKUP)).logOut()).isEqualTo(SAVED);
 
     new Maintenance(world).cutTheSenderOnceItHasPacked(ROUTER);
 

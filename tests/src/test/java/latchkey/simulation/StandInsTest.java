@@ -141,6 +141,24 @@ class StandInsTest {
     assertThat(regionsThatList(world)).isEmpty();
   }
 
+  /** The home may have a good login on the same line, for which the device should ask there. */
+  @InWorlds
+  void onceItIsRevokedItsExecIsUndecidedWhileItsHomeIsSilent(long seed) {
+    var world = World.threeRegions(seed);
+    var east = world.region(EAST);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(5));
+    Shell shell = east.open(east.connectByStandIn(east.signIn(BACKUP), JUNOS));
+
+    assertThat(east.revoke(shell)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    assertThat(shell.execAt(east.server()).await()).isEqualTo(NO_STORE);
+    world.heal();
+    world.runFor(ofSeconds(10));
+    assertThat(shell.execAt(east.server()).await().isYes()).isFalse();
+  }
+
   private static List<String> regionsThatList(World world) {
     var west = world.region(WEST);
     var page =

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import latchkey.feed.Mirror;
+import latchkey.feed.NameRules;
 import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Estate;
@@ -87,7 +88,7 @@ public final class LoginBook {
           || logOf(line, atAnyTime).rows().stream()
               .noneMatch(row -> row.sighting() == Row.Sighting.OPEN);
     }
-    LineLog left = logOf(line, atAnyTime).leftBeside(mint, doubts.count());
+    LineLog left = leftBeside(logOf(line, atAnyTime), mint);
     return left.rows().stream().noneMatch(row -> atAnyTime.fate(left, row).isDead());
   }
 
@@ -98,7 +99,7 @@ public final class LoginBook {
     LineLog log = logOf(line, judge);
     long index = mirror.index();
     if (line.kind() == LineKind.OWN_PORT) {
-      log = log.leftBeside(opening.mint(), doubts.count());
+      log = leftBeside(log, opening.mint());
       if (mayBeBesideAnUnseenLogin(line, opening.mint())) {
         log = log.asSureIn(LineLog.IN_DOUBT);
         index = opening.token().mintIndex();
@@ -112,6 +113,28 @@ public final class LoginBook {
     LineLog before = log;
     Row login = Row.of(opening.token(), terms).withExec(execOf(opening, log));
     keep(before.plus(login, row -> judge.isLive(before, row)), nowMs);
+  }
+
+  /**
+   * What a login leaves on a port of its own. Two homes number their mints apart, so a newer token
+   * may seem older than a revoked login. One that a close has vouched for has no shell to revive.
+   */
+  private LineLog leftBeside(LineLog log, long mint) {
+    Line line = log.line();
+    NameRules names = mirror.view().names();
+    if (log.closeSaw() == 0
+        || line.number() != 0
+        || !Feature.VACATED_LINES.isOnAt(mirror.level())
+        || names.isPlainRetired(line.user(), line.device())
+        || !names.hadAnotherHome(line)) {
+      return log.leftBeside(mint, doubts.count());
+    }
+    Judge judge = judge(0);
+    Predicate<Row> closed =
+        row ->
+            row.terms().index() < log.closeSaw() && judge.fate(log, row).isDead() && !row.listed();
+    return log.with(Lists.keeping(log.rows(), closed.negate()), log.sessions())
+        .leftBeside(mint, doubts.count());
   }
 
   /** An older login's exec that nobody counts could be taken for this one's. */

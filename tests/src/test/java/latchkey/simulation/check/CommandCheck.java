@@ -11,6 +11,7 @@ import static latchkey.simulation.Invariant.P6_THE_REVOKED_ARE_DENIED;
 import latchkey.simulation.Invariant;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Login;
+import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Shell;
 
 /** P6 and P7 as a shell meets them, and the reason for each denial. An exec is like a command. */
@@ -32,7 +33,11 @@ record CommandCheck(Judge judge, Names names, Lines lines) {
   private void check(Attempt<?> request, Shell shell) {
     Login login = shell.login();
     checkAnswered(request, shell);
-    judge.served(request, login);
+    if (mayNeedItsHomesWord(request, login)) {
+      judge.servedInPeace(request, login);
+    } else {
+      judge.served(request, login);
+    }
     if (!request.outcome().isDecided()) {
       return;
     }
@@ -61,6 +66,16 @@ record CommandCheck(Judge judge, Names names, Lines lines) {
     if (!live && !judge.upgrade().mayPrecede(judge.views(request))) {
       judge.denied(A_PERMIT_NEEDS_A_LIVE_LOGIN, request, shell);
     }
+  }
+
+  /** A stand-in's no is not final for a line on which the device's home may have a good login. */
+  private boolean mayNeedItsHomesWord(Attempt<?> request, Login login) {
+    return login.box().isJunos()
+        && login.mint().isStoodIn()
+        && request.outcome() == Outcome.NO_STORE
+        && (request.endedMs() >= lines.earliestEndMs(login)
+            || lines.mayBeRevoked(login, request)
+            || lines.mayBeForgotten(login, request.endedMs()));
   }
 
   private void checkAnswered(Attempt<?> request, Shell shell) {

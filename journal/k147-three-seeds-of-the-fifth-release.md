@@ -1,0 +1,36 @@
+# K147: three seeds of 0.5.0
+
+A model's sweep of `--draining` at f72c6623 found them. We replayed each there, and printed the requests of the failing login and of the others on its line.
+
+| Seed | What happened | Judgement |
+|---|---|---|
+| 909150117 | A cut region awaited another's step. A command of one of its own devices got `no_store` after 1,750 ms, which is how long a shard holds a request for a line that is on its way | By those times, the shared read that [was fixed since](drains-and-restored-shards.md#an-error-beside-a-stalled-step). `BesideADrainTest.aStalledStepHoldsUpNoLineThatIsReadTogetherWithOneOfItsOwn` |
+| 909151313 | A stand-in accepted a Junos login for a region that had been drained before, and gave no answer to its exec | Fixed since, in the same entry. `BesideADrainTest.everyServerFindsAStandInsPlainLoginOnADeviceThatWasOnceDrained` |
+| 909150349 | A good login was `barred` just after the undrain of a lost region | New, and fixed here |
+
+We had guessed that 909151313 was a revoked login. It was 130 ms old, and live.
+
+## A token that seems older than it is
+
+A login on a port of its own replaces only the logins from before its token's mint, since an older token may be in a late copy of a request. Mints are ordered by their shard's numbers, and a step passes the sender's newest on.
+A lost region passes nothing on. So the host's new token had a lower number than a revoked login that the lost region still had on that port, and was barred there. Seed 930000399 looks the same, but was not replayed.
+
+| Option | Judgement |
+|---|---|
+| Compare the two indexes | No. The lost region may be cut off, and take a later login at an earlier index |
+| Start the host's numbers far ahead | No, for the same reason: the lost region's login may really be the later one |
+| Let a close settle it | Chosen |
+
+The token has the plain name only if that was closed, and a close needs the lost region's answer. So on a box that has had two homes, a dead login that a close has vouched for no longer bars its port, unless its shell has been heard from since. This is at level 6.
+**Test.** `DrainTest.aClosedLoginInALostRegionBarsNoTokenThatComesHomeToItsPort`.
+
+## An ended Junos login of a stand-in
+
+In seed 940000143 of `--moving`, such a login's exec got `no_store` while its home was cut off, and the checker wanted a refusal. The name does not say which region has the login, so the server sees the same if the silent home has a good one on that line.
+We wrote the refusal, and took it out again. `no_store` is already FAIL to a device with a fallback. To one without, it is an error, which runs nothing and lets the device ask the home. So the refusal would stop no shell, and would deny good ones.
+The checker was wrong. It now accepts no decision there, and still no permit. `StandInsTest.onceItIsRevokedItsExecIsUndecidedWhileItsHomeIsSilent` holds the answer.
+
+## What the checker excuses of a moved token
+
+It let any token go unanswered during a fault once its home had changed. It now does so only if that home was called lost, or if the token is gone: expired, lost with a disk, or past its receipt's minute.
+A shard has only a token's hash. One that names another region may be a stand-in's fresh token, and a refusal is final, so it needs that region's word.
