@@ -56,6 +56,8 @@ import org.jspecify.annotations.Nullable;
 final class Rounds {
   private static final String CUT =
       "it hears from no majority of the directory in time, so its region is cut off";
+  private static final String CUT_WHILE_BEHIND =
+      "its region is cut off, and lacks changes that were already due there, so it gives no leases until it has them";
   private static final String BEHIND =
       "it has not caught up with the directory in 10 s, and gives no leases. Its link is slow, or its marks have diverged";
 
@@ -109,6 +111,8 @@ final class Rounds {
   private final List<String> peers;
   private final Download download;
   private final ImageCheck images;
+  private final Debts debts;
+  private final StoreState state;
   private final LookAhead lookAhead;
   private final Divergence divergence;
   private final HealthLog health;
@@ -165,7 +169,9 @@ final class Rounds {
     this.onRenewal = onRenewal;
     this.loop = around.loop();
     this.replica = replica;
+    this.state = state;
     mirror = state.mirror;
+    debts = new Debts(loop, replica, state);
     this.progress = progress;
     agreement = new Gate(loop);
     suspensions = new Suspensions(loop);
@@ -257,6 +263,9 @@ final class Rounds {
     if (replica.isLeader() && reign != replica.reign()) {
       reign = replica.reign();
       misses = 0;
+      if (replica.nowMs() - state.confirmedAtMs() > LEASE_IN_A_CUT_MS) {
+        debts.wasCut();
+      }
       tick();
     }
   }
@@ -487,6 +496,9 @@ final class Rounds {
       }
       if (!decided && isEnough()) {
         decided = true;
+        if (misses < MISSES_FOR_A_CUT) {
+          debts.connected(sentAtMs, Math.min(needed, agreedIndex));
+        }
         long index = needed;
         progress
             .await(() -> mirror.known() >= index, CATCH_UP_PATIENCE_MS)
@@ -557,7 +569,8 @@ final class Rounds {
       if (contradicted) {
         divergence.found();
       } else if (misses >= MISSES_FOR_A_CUT) {
-        health.unwell(CUT);
+        health.unwell(mirror.known() < state.owedIndex() ? CUT_WHILE_BEHIND : CUT);
+        debts.wasCut();
         long leaseMs = misses >= MISSES_FOR_A_LONG_LEASE ? LEASE_IN_A_CUT_MS : LEASE_MS;
         renew(sentAtMs, Math.max(leaseEndMs(), Math.min(sentAtMs + leaseMs, leaseLimitMs())));
       }

@@ -170,7 +170,7 @@ final class Witness {
   private boolean mayCatchUp() {
     long quietMs =
         Math.min(loop.monotonicMs() - locksChangedAtMs, replica.nowMs() - state.closedAtMs());
-    return quietMs > 2 * LocalLock.LIST_HOLDS_MS && !awaitsItsFollowers();
+    return quietMs > 2 * LocalLock.LIST_HOLDS_MS && !mayOweMarks();
   }
 
   /** A server that has no lease holds no writer back. */
@@ -206,22 +206,21 @@ final class Witness {
         caller.kind() == Identity.Kind.SERVER
             && poll.locksHeard() == 0
             && !state.localLocks().all().isEmpty();
-    return untold
-            || (poll.known() == 0 && !state.mirror.outlook().isEmpty())
-            || awaitsItsFollowers()
+    return untold || (poll.known() == 0 && !state.mirror.outlook().isEmpty()) || mayOweMarks()
         ? Long.MIN_VALUE / 2
         : Math.min(rounds.leaseEndMs(), replica.ledAtMs() + LocalLock.LIST_HOLDS_MS);
   }
 
-  /** If its disks are backups, then in a cut only those who follow it can show what they lack. */
-  private boolean awaitsItsFollowers() {
-    return state.mayLackMarks()
-        && !rounds.isLeaseConfirmed()
+  /**
+   * It may have {@link Debts}. And if its disks are backups, then in a cut only those who follow it
+   * can show what they lack.
+   */
+  private boolean mayOweMarks() {
+    long listenedMs =
+        Math.max(loop.monotonicMs() - ledSinceMs, replica.nowMs() - state.outages.restartedAtMs());
+    return !rounds.isLeaseConfirmed()
         && (state.mirror.known() < state.owedIndex()
-            || Math.max(
-                    loop.monotonicMs() - ledSinceMs,
-                    replica.nowMs() - state.outages.restartedAtMs())
-                < RegionReport.Server.SILENT_MS);
+            || (state.mayLackMarks() && listenedMs < RegionReport.Server.SILENT_MS));
   }
 
   /** Below level 6, servers give other shards the marks that a read needs. */

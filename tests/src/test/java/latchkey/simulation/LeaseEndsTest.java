@@ -13,6 +13,7 @@ import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import latchkey.model.Mark;
@@ -142,6 +143,38 @@ class LeaseEndsTest {
     servers.forEach(Node::start);
 
     assertOnlyTheGoodShellRuns(good);
+  }
+
+  @InWorlds
+  void aCutExcusesNoMarkThatWasOverdueBeforeIt(long seed) {
+    fallBehindAndCut(seed, ofSeconds(4));
+
+    world.leaderOf(world.witness(WEST)).restart();
+    world.runFor(ofSeconds(15));
+    assertThat(shell.run(COMMAND)).isEqualTo(NO_LEASE);
+
+    world.witness(WEST).forEach(it -> it.machine().setLosesBulk(_ -> false));
+    world.heal();
+    world.runFor(ofSeconds(10));
+    cutOff();
+  }
+
+  @InWorlds
+  void butARegionThatIsCutBeforeTheDeadlineServes(long seed) {
+    fallBehindAndCut(seed, ofSeconds(1));
+
+    assertThat(shell.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  private void fallBehindAndCut(long seed, Duration behind) {
+    logIn(seed);
+    world.runFor(ofSeconds(15));
+    world.witness(WEST).forEach(it -> it.machine().setLosesBulk(_ -> true));
+    revokeSignIns(4000);
+    world.runFor(behind);
+    world.directory().get(WEST.number()).kill();
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(15));
   }
 
   @KnownIssue
