@@ -165,13 +165,24 @@ public sealed interface StoreCommand {
    * @param attributes for a RADIUS login, what every acceptance of this request is to carry
    * @param rememberedShells the sender's setting
    * @param remoteAddress the user's, as the device gave it
+   * @param ageMs the login began on its device at least this long ago
    */
   record Sender(
       Prefix address,
       Digest request,
       Bytes attributes,
       int rememberedShells,
-      @Since(5) String remoteAddress) {}
+      @Since(5) String remoteAddress,
+      @Since(6) long ageMs) {
+    public Sender(
+        Prefix address,
+        Digest request,
+        Bytes attributes,
+        int rememberedShells,
+        String remoteAddress) {
+      this(address, request, attributes, rememberedShells, remoteAddress, 0);
+    }
+  }
 
   /** Gives a {@link LineSummary} that no deposed leader could have given. */
   record Inspect(Line line) implements FromServer {}

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DistantLocks {
   private static final long FIRST_ANSWER_MS = 1000;
+  private static final long LOGIN_PATIENCE_MS = 500;
   private static final long PERIOD_MS = 1000;
   private static final long FORGET_AFTER_MS = 3_600_000;
 
@@ -39,6 +40,14 @@ final class DistantLocks {
   /** Completes once {@link #atTheHomeOf} may be read. It waits only the first time. */
   CompletableFuture<?> watch(Line line) {
     return watch(homeOf(line));
+  }
+
+  /** The same for a token of this region's. A silent home must leave a stand-in time to decide. */
+  CompletableFuture<?> watchUnlessIn(int region, Line line) {
+    return homeOf(line) == region
+        ? completedFuture(null)
+        : core.failingAfter(LOGIN_PATIENCE_MS, Refusal.NO_STORE, watch(line))
+            .handle((_, _) -> line);
   }
 
   /** What the region last listed. The first call only begins to ask. */

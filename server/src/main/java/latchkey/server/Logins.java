@@ -106,24 +106,27 @@ public final class Logins {
     Digest request = Sameness.of(name, asker, protocolId);
     Depositor depositor = core.depositors.of(token.shard());
     Bytes record = depositor.recordOf("redeem", fields(asker, "ok", attempt));
-    return naming
-        .ask(
-            asker,
-            startMs + Core.DEVICE_PATIENCE_MS - core.loop.monotonicMs(),
-            named ->
-                new TokenSearch(
-                        core,
-                        token.shard(),
-                        shard ->
-                            redeem(
-                                core.shard(shard),
-                                hash,
-                                request,
-                                named.line(),
-                                () -> senderOf(named, protocolId, attributes),
-                                shard.equals(token.shard()) ? record : Deposit.NO_RECORD,
-                                startMs))
-                    .from(named.line(), startMs + Core.DEVICE_PATIENCE_MS))
+    return core.distantLocks
+        .watchUnlessIn(token.shard().region(), asker.line())
+        .thenCompose(
+            _ ->
+                naming.ask(
+                    asker,
+                    startMs + Core.DEVICE_PATIENCE_MS - core.loop.monotonicMs(),
+                    named ->
+                        new TokenSearch(
+                                core,
+                                token.shard(),
+                                shard ->
+                                    redeem(
+                                        core.shard(shard),
+                                        hash,
+                                        request,
+                                        named.line(),
+                                        () -> senderOf(named, protocolId, attributes, startMs),
+                                        shard.equals(token.shard()) ? record : Deposit.NO_RECORD,
+                                        startMs))
+                            .from(named.line(), startMs + Core.DEVICE_PATIENCE_MS)))
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
@@ -134,14 +137,16 @@ public final class Logins {
   }
 
   /** Read the lease first: the view at a request's arrival may be of any age. */
-  private StoreCommand.Sender senderOf(Asker asker, byte[] protocolId, Offer attributes) {
+  private StoreCommand.Sender senderOf(
+      Asker asker, byte[] protocolId, Offer attributes, long startMs) {
     naming.requireProven(asker);
     return new StoreCommand.Sender(
         asker.address(),
         Sameness.of(textOf(asker.address()), asker, protocolId),
         new Bytes(attributes.to(asker, core.foresight.estate())),
         core.settings.rememberedShells(),
-        asker.remoteAddress());
+        asker.remoteAddress(),
+        asker.exchange().promptedMsAgo() + core.loop.monotonicMs() - startMs);
   }
 
   /**
@@ -223,7 +228,11 @@ public final class Logins {
                   lifetimeMs,
                   Optional.of(sender.get()),
                   record,
-                  Optional.ofNullable(core.localLocks().against(line)));
+                  Optional.ofNullable(core.localLocks().against(line))
+                      .or(
+                          () ->
+                              Optional.ofNullable(
+                                  core.distantLocks.atTheHomeOf(line).against(line))));
           long deadlineMs = startMs + Core.DEVICE_PATIENCE_MS;
           return core.foresight
               .vet(redeem, shard, deadlineMs)

@@ -19,13 +19,11 @@ import latchkey.simulation.world.Region;
 import latchkey.simulation.world.World;
 import latchkey.store.LoginPage;
 import latchkey.store.LoginQuery;
-import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A local lock binds its region's devices, whoever keeps their logins. */
 class DistantLocksTest {
   @Test
-  @KnownIssue
   void theHomesLocalLockStopsAStandInsUnspentToken() {
     var world = World.threeRegions(1);
     var east = world.region(EAST);
