@@ -27,6 +27,13 @@ record Outages(Judge judge) {
         .anyMatch(it -> mintedMs <= it.atMs() + SLACK_MS && it.atMs() <= byMs);
   }
 
+  /** Whether one came by then, before the mint or after. The login may be a stand-in's. */
+  boolean hasDoubted(Login login, long byMs) {
+    return homesOf(login)
+        .flatMap(home -> home.restartsInDoubt().stream())
+        .anyMatch(it -> it.atMs() <= byMs);
+  }
+
   boolean mayDoubt(Box box, long byMs) {
     return box.records().stream()
         .flatMap(this::homesOf)

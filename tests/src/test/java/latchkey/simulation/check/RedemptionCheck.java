@@ -60,7 +60,7 @@ record RedemptionCheck(
             || outages.mayLose(login, byMs);
     return gone
         && (judge.homes().of(mint.holder(), since).size() > 1
-            || (judge.homes().anyDrainBy(since.to()) && outages.mayDoubt(login.box(), byMs)));
+            || (judge.homes().anyDrainBy(since.to()) && outages.hasDoubted(login, byMs)));
   }
 
   /** An unspent token is kept until it expires, and an accepted one for its receipt's life. */
