@@ -2,14 +2,20 @@ package latchkey.feed;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
+import latchkey.model.Line;
 import latchkey.model.Mark;
 import latchkey.model.Place;
 import latchkey.model.Prefix;
 import latchkey.model.Subject;
 import latchkey.wire.Feature;
+import org.jspecify.annotations.Nullable;
 
 /** Works out the {@link Notice} of one change to an estate, a chunk at a time. */
 final class NoticeDraft {
@@ -19,6 +25,10 @@ final class NoticeDraft {
   private final List<Notice.Groups> regrouped = new ArrayList<>();
   private final List<String> moved = new ArrayList<>();
   private final List<Prefix> taken = new ArrayList<>();
+
+  /** Devices that only gain addresses which nobody has. */
+  private final List<Device> widened = new ArrayList<>();
+
   private final boolean exact;
   private boolean whole = true;
 
@@ -60,22 +70,50 @@ final class NoticeDraft {
   }
 
   int size() {
-    return rules.size() + regrouped.size() + moved.size() + taken.size();
+    return rules.size() + regrouped.size() + moved.size() + taken.size() + widened.size();
   }
 
   /** A device that the change marks is also one that it moves, which is shorter to say. */
-  Notice done(long index, List<Mark> implied) {
+  Notice done(View before, View after, List<Mark> implied) {
+    widened.stream()
+        .filter(it -> !keepsItsLogins(it, before, after))
+        .forEach(it -> moved.add(it.name()));
     List<Mark> marks =
         implied.stream().filter(it -> it.subject().kind() != Subject.Kind.DEVICE).toList();
-    return new Notice(index, marks, rules, regrouped, moved, taken);
+    return new Notice(after.index(), marks, rules, regrouped, moved, taken);
+  }
+
+  /** An address with a past may bring a lock or retired names with it. */
+  private static boolean keepsItsLogins(Device device, View before, View after) {
+    String name = device.name();
+    var any = new Line(name, "", "", "", device.platform().lineKind(), 0, "");
+    Stream<Function<View, @Nullable Object>> aspects =
+        Stream.of(
+            view -> view.retirements().ofDevice(name),
+            view -> view.marks().standings().get(Subject.device(name).id()),
+            view -> view.estate().lineages().of(name),
+            view ->
+                Optional.ofNullable(view.estate().devices().get(name))
+                    .map(it -> view.retirements().tenures().of(it, any)));
+    return aspects.allMatch(it -> Objects.equals(it.apply(before), it.apply(after)));
+  }
+
+  private boolean onlyGainsFreeAddresses(Device old, Device device) {
+    return exact
+        && device.addresses().containsAll(old.addresses())
+        && device.addresses().stream()
+            .allMatch(it -> old.addresses().contains(it) || base.deviceAt(it) == null);
   }
 
   private void put(Device device) {
     Device old = base.devices().get(device.name());
     if (old != null
         && Place.of(old).equals(Place.of(device))
-        && old.addresses().equals(device.addresses())
+        && (old.addresses().equals(device.addresses()) || onlyGainsFreeAddresses(old, device))
         && old.upstream().equals(device.upstream())) {
+      if (!old.addresses().equals(device.addresses())) {
+        widened.add(device);
+      }
       // Only a server can tell whether a secret that is sealed anew is the same.
       boolean losesASecret = !device.sealedSecrets().containsAll(old.sealedSecrets());
       var change =

@@ -76,7 +76,7 @@ public final class Notices {
   void stepped(View before, View after, List<Mark> marks, byte[] delta) {
     Notice notice =
         Feature.MARKS_AHEAD.isOnAt(before.level())
-            ? noticeOf(Delta.CODEC.decode(delta), before, marks)
+            ? noticeOf(Delta.CODEC.decode(delta), before, after, marks)
             : null;
     drafts.keySet().retainAll(after.staged().keySet());
     if (notice == null) {
@@ -101,19 +101,19 @@ public final class Notices {
     keptBytes = 0;
   }
 
-  private @Nullable Notice noticeOf(Delta delta, View before, List<Mark> marks) {
+  private @Nullable Notice noticeOf(Delta delta, View before, View after, List<Mark> marks) {
     long index = before.index() + 1;
     return switch (delta) {
       case Delta.Edited(List<Edit> edits) -> {
         var draft = new NoticeDraft(before);
         draft.add(edits);
-        yield finish(draft, index, marks);
+        yield finish(draft, before, after, marks);
       }
       case Delta.Staged(long bulk, List<Edit> edits) -> {
         drafts.computeIfAbsent(bulk, _ -> new NoticeDraft(before)).add(edits);
         yield Notice.of(index, marks);
       }
-      case Delta.SwitchedOn(long bulk) -> finish(draftOf(bulk, before), index, marks);
+      case Delta.SwitchedOn(long bulk) -> finish(draftOf(bulk, before), before, after, marks);
       case Delta.Marked _, Delta.Discarded _, Delta.HorizonMoved _, Delta.Grown _, Delta.Closed _ ->
           Notice.of(index, marks);
       case Delta.Raised _, Delta.Upgraded _, Delta.Lost _, Delta.Salted _ -> null;
@@ -134,7 +134,8 @@ public final class Notices {
     return draft;
   }
 
-  private static @Nullable Notice finish(NoticeDraft draft, long index, List<Mark> marks) {
-    return draft.isWhole() && draft.size() <= MOST_NAMES ? draft.done(index, marks) : null;
+  private static @Nullable Notice finish(
+      NoticeDraft draft, View before, View after, List<Mark> marks) {
+    return draft.isWhole() && draft.size() <= MOST_NAMES ? draft.done(before, after, marks) : null;
   }
 }

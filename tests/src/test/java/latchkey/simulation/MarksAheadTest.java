@@ -53,6 +53,8 @@ import latchkey.store.LoginPage;
 import latchkey.store.LoginQuery;
 import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** P6 and P10 while a healed region fetches bulk edits over a thin link. */
 class MarksAheadTest {
@@ -393,6 +395,37 @@ class MarksAheadTest {
 
     assertThat(west.server().view().estate().devices().get("strict")).isEqualTo(strict);
     assertThat(west.server().broker().authorizer().hasNoFallback(strict)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeviceThatGainsAnAddressWaitsOnlyIfThatHasAPast(boolean hasAPast) {
+    Shell shell = west.logIn(MONITOR, ROUTER);
+    Prefix gained = Prefix.parse("192.0.2.78");
+    if (hasAPast) {
+      east.apply(new Edit.PutDevice(Population.device("former", gained, WEST, Platform.IOS)));
+      east.lock(Subject.device("former"));
+      east.apply(new Edit.RemoveDevice("former"));
+      world.runFor(ofSeconds(2));
+    }
+    var widened =
+        new Device(
+            ROUTER.name(),
+            ROUTER.prefix(),
+            ROUTER.platform(),
+            ROUTER.region(),
+            ROUTER.groups(),
+            ROUTER.sealedSecrets(),
+            ROUTER.requiresMessageAuthenticator(),
+            ROUTER.disconnectPort(),
+            ROUTER.noFallback(),
+            List.of(gained),
+            "");
+
+    healAfter(() -> assertThat(east.apply(new Edit.PutDevice(widened))).isEqualTo(SAVED));
+
+    assertThat(shell.run(COMMAND)).isEqualTo(hasAPast ? Outcome.NO_STORE : PERMITTED);
+    assertStillBehind();
   }
 
   private static Device strictDeviceOn(Platform platform) {
