@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.stream.Stream;
 import latchkey.link.Authority;
@@ -61,9 +62,15 @@ public record KeyFolder(Path dir) {
     Path first = dir.resolve(API_CERTIFICATE);
     Path renewed = dir.resolve(RENEWED_CERTIFICATE);
     return Files.exists(renewed)
-            && (Files.notExists(first) || Authority.isNamedBy(Pem.readCertificate(first)))
+            && (Files.notExists(first) || renews(renewed, Pem.readCertificate(first)))
         ? CertifiedKey.read(renewed, dir.resolve(RENEWED_KEY))
         : CertifiedKey.read(first, dir.resolve(API_KEY));
+  }
+
+  /** An earlier release writes its renewals over the first. */
+  private static boolean renews(Path renewed, X509Certificate first) throws IOException {
+    return Authority.isNamedBy(first)
+        && !first.getNotAfter().after(Pem.readCertificate(renewed).getNotAfter());
   }
 
   /** Only servers have it, so a member's disk and keys together reveal no secret. */

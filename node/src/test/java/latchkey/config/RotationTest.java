@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.Date;
 import java.util.List;
 import javax.security.auth.x500.X500Principal;
 import latchkey.config.Rotation.Step;
@@ -101,6 +102,29 @@ class RotationTest {
     Issuer.write(topology, cluster, List.of(SERVER), cluster);
 
     assertThat(folder.api().chain()).containsExactly(own);
+  }
+
+  @Test
+  void norOneThatAnEarlierReleaseHasIssuedSince() throws Exception {
+    KeyFolder folder = keysIn(cluster);
+    Issuer.write(topology, cluster, List.of(SERVER), cluster);
+    CertifiedKey renewal = folder.api();
+    var old = renewal.certificate();
+    var later =
+        new JcaX509CertificateConverter()
+            .getCertificate(
+                new JcaX509v3CertificateBuilder(
+                        old.getIssuerX500Principal(),
+                        old.getSerialNumber(),
+                        old.getNotBefore(),
+                        Date.from(old.getNotAfter().toInstant().plusSeconds(60)),
+                        old.getSubjectX500Principal(),
+                        old.getPublicKey())
+                    .build(new JcaContentSignerBuilder(old.getSigAlgName()).build(renewal.key())));
+
+    folder.add(new CertifiedKey(later, renewal.key()));
+
+    assertThat(folder.api().chain()).containsExactly(later);
   }
 
   @Test
