@@ -5,12 +5,15 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import latchkey.directory.Restore.Known;
 import latchkey.feed.Delta;
+import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Account;
@@ -93,6 +96,7 @@ record LateDenials(
   List<String> locksBroughtBack(View view, LockOrigins origins) {
     return locksIn(view.marks(), exact.isPresent())
         .filter(lock -> !has(lock) && wasReleased(origins.originOf(lock)))
+        .filter(lock -> !hasUnderAnotherName(origins.originOf(lock), view.estate()))
         .map(
             lock ->
                 "keep the lock on %s, which this witness lacks%s"
@@ -101,6 +105,13 @@ record LateDenials(
                         exact.isPresent() ? " (index " + lock.index() + ")" : ""))
         .sorted()
         .toList();
+  }
+
+  private boolean hasUnderAnotherName(Marks.Lock lock, Estate estate) {
+    return exact.isPresent()
+        && lock.subject().kind() == Subject.Kind.DEVICE
+        && estate.lineages().namesBehind(lock.subject().device()).stream()
+            .anyMatch(name -> has(new Marks.Lock(Subject.device(name), lock.index())));
   }
 
   private boolean wasReleased(Marks.Lock lock) {
@@ -141,7 +152,7 @@ record LateDenials(
             grants,
             List.of(),
             movedBoxes,
-            false,
+            more,
             admins,
             locked,
             exact));
@@ -222,7 +233,13 @@ record LateDenials(
             .distinct()
             .map(it -> new Marks.Lock(it, LockOrigins.AN_EDIT));
     var byOrigin = new TreeMap<Long, List<Mark>>();
-    Stream.concat(locks.stream(), forEdits)
+    Stream<Marks.Lock> ofEditedDevices =
+        changedDevices(prints).map(it -> new Marks.Lock(Subject.device(it), LockOrigins.AN_EDIT));
+    Stream<Marks.Lock> passedOn =
+        onTheirHeirs(Stream.concat(locks.stream(), ofEditedDevices), mirror.view().estate());
+    Stream.of(locks.stream(), forEdits, passedOn)
+        .flatMap(it -> it)
+        .distinct()
         .filter(it -> !own.isRevokedForGood(it.subject()) && !origins.isAmong(own, it))
         .forEach(
             it ->
@@ -237,6 +254,19 @@ record LateDenials(
     byOrigin.forEach((origin, some) -> origins.write(some, origin, mirror));
     byOrigin.values().forEach(written::addAll);
     return written;
+  }
+
+  /** The same locks, on the records that have taken boxes from their devices since the loss. */
+  private Stream<Marks.Lock> onTheirHeirs(Stream<Marks.Lock> locks, Estate estate) {
+    Map<String, Set<String>> heirs =
+        estate.lineages().heirsSince(Eras.firstIndexOf(Eras.of(index) + 1));
+    return locks
+        .filter(it -> it.subject().kind() == Subject.Kind.DEVICE)
+        .flatMap(
+            lock ->
+                heirs.getOrDefault(lock.subject().device(), Set.of()).stream()
+                    .map(heir -> new Marks.Lock(Subject.device(heir), lock.index())))
+        .filter(it -> estate.devices().get(it.subject().device()) != null);
   }
 
   /** For a witness that does not say which locks it has, but only how many on each subject. */
@@ -310,13 +340,16 @@ record LateDenials(
 
   /** The principals and devices that are not as the witness has them. */
   private Stream<Subject> differing(View view, DevicePrints now) {
-    Stream<String> changed =
-        edited.stream()
-            .filter(late -> !now.of(late.name()).equals(Optional.of(late)))
-            .map(DevicePrints.Print::name);
     return Stream.concat(
-            differingAccounts(view), Stream.concat(devices.stream(), changed).map(Subject::device))
+            differingAccounts(view),
+            Stream.concat(devices.stream(), changedDevices(now)).map(Subject::device))
         .filter(subject -> view.estate().mayHave(subject));
+  }
+
+  private Stream<String> changedDevices(DevicePrints now) {
+    return edited.stream()
+        .filter(late -> !now.of(late.name()).equals(Optional.of(late)))
+        .map(DevicePrints.Print::name);
   }
 
   private Stream<Subject> differingAccounts(View view) {

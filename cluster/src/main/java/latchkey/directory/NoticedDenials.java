@@ -10,6 +10,7 @@ import latchkey.feed.Eras;
 import latchkey.feed.Knowledge;
 import latchkey.feed.Mirror;
 import latchkey.feed.Notice;
+import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Mark;
 import latchkey.model.Prefix;
@@ -45,13 +46,20 @@ public record NoticedDenials(Knowledge late) {
                 .filter(Objects::nonNull)
                 .flatMap(device -> device.addresses().stream()),
             notices.stream().flatMap(it -> it.taken().stream()));
+    // A box that has lost its own record must not fall back into its network.
+    Stream<String> networks =
+        notices.stream()
+            .flatMap(it -> it.taken().stream())
+            .map(before::deviceAt)
+            .filter(Objects::nonNull)
+            .map(Device::name);
     List<Known> accounts = changed(restore.accounts(), Known::account);
     return new LateDenials(
         late.index(),
         Restore.lastingMarks(late.outlook().marks(), since).toList(),
         accounts,
         accounts.stream().filter(it -> it.hash().isEmpty()).map(Known::name).toList(),
-        moved,
+        Stream.concat(moved.stream(), networks).distinct().toList(),
         changed(restore.grants(), Known::grant),
         edited(restore),
         boxes.distinct().toList(),

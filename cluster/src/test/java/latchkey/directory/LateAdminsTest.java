@@ -13,12 +13,14 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import latchkey.feed.Delta;
 import latchkey.feed.Mirror;
+import latchkey.feed.Notices;
 import latchkey.feed.View;
 import latchkey.model.Account;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Enrolment;
 import latchkey.model.JobKey;
+import latchkey.model.LocalLocks;
 import latchkey.model.Mark;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
@@ -427,6 +429,51 @@ class LateAdminsTest {
     return ((LastRestore.Taken) state.apply(new DirectoryCommand.DenyAudited(read))).lines();
   }
 
+  @Test
+  void aLateLockFollowsABoxThatWasRenamedMeanwhile() throws IOException {
+    overrideWithUpstreams();
+    lost.step(new Delta.Marked(List.of(new Mark(Mark.Kind.LOCK, Subject.device("d1"), 0))));
+    state
+        .mirror()
+        .step(new Delta.Edited(List.of(new Edit.RemoveDevice("d1"), device("new", 1, "a"))));
+
+    assertThat(handOver(lost.view())).containsExactly("lock device:d1", "lock device:new");
+  }
+
+  @Test
+  void noticesLockTheNetworkOfANewBoxAndDoNotCountAsHeard() {
+    state.apply(new DirectoryCommand.Found(job("first", 1), Level.NEWEST));
+    Device box = ((Edit.PutDevice) device(1, "")).device();
+    var network =
+        new Device(
+            "campus",
+            Prefix.parse("192.0.2.0/24"),
+            Platform.IOS,
+            "west",
+            List.of(),
+            box.sealedSecrets(),
+            true,
+            0,
+            false);
+    state.mirror().step(new Delta.Edited(List.of(new Edit.PutDevice(network))));
+    overrideWith(job("first", 1));
+    var behind = new Mirror();
+    behind.jumpTo(lost.view());
+    Notices notices = Notices.of(lost);
+    lose(new Edit.PutDevice(box));
+    behind.accept(notices.after(behind.index(), behind.view().chain(), true));
+    Restore restore =
+        state.lastRestore().lacking(lost.index(), state.mirror().view()).orElseThrow();
+
+    new NoticedDenials(behind.knowledge(LocalLocks.NONE))
+        .unknownTo(restore)
+        .pieces()
+        .forEach(it -> state.apply(new DirectoryCommand.Deny(it)));
+
+    assertThat(state.mirror().view().marks().lockOn(Subject.device("campus"))).isPositive();
+    assertThat(state.lastRestore().lacking(lost.index(), state.mirror().view())).isPresent();
+  }
+
   private void overrideWithUpstreams() {
     state.apply(new DirectoryCommand.Found(job("first", 1), Level.NEWEST));
     state
@@ -448,9 +495,13 @@ class LateAdminsTest {
   }
 
   private static Edit device(int number, String upstream) {
+    return device("d" + number, number, upstream);
+  }
+
+  private static Edit device(String name, int number, String upstream) {
     return new Edit.PutDevice(
         new Device(
-            "d" + number,
+            name,
             Prefix.parse("192.0.2." + number),
             Platform.IOS,
             "west",

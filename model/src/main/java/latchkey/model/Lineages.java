@@ -117,6 +117,24 @@ public record Lineages(
         .collect(toCollection(TreeSet::new));
   }
 
+  /** By each device's name, the other records that have taken a box from it since this index. */
+  public Map<String, Set<String>> heirsSince(long index) {
+    var heirs = new HashMap<String, Set<String>>();
+    byName
+        .values()
+        .forEach(
+            heir ->
+                placesLeftSince(heir, index)
+                    .map(Place::name)
+                    .filter(name -> !name.equals(heir.place().name()))
+                    .forEach(
+                        name ->
+                            heirs
+                                .computeIfAbsent(name, _ -> new TreeSet<>())
+                                .add(heir.place().name())));
+    return heirs;
+  }
+
   private boolean inheritsFrom(Lineage heir, Map<String, Long> devices, boolean ever) {
     return placesLeftSince(heir, -1)
         .map(Place::name)

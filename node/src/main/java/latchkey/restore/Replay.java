@@ -17,11 +17,13 @@ import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Account;
 import latchkey.model.Authority;
+import latchkey.model.BoxLocks;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.Grant;
 import latchkey.model.Mark;
+import latchkey.model.Marks;
 import latchkey.model.Need;
 import latchkey.model.Prefix;
 import latchkey.model.Refused;
@@ -309,11 +311,15 @@ public final class Replay {
 
   private boolean tryToApply(List<Recorded> records) {
     Estate before = mirror.view().estate();
+    Marks earlier = mirror.view().marks();
     try {
       mirror.step(new Delta.Edited(planner.plan(records, mirror.view())));
     } catch (Refused _) {
       return false;
     }
+    BoxLocks.heirs(earlier, mirror.view().marks())
+        .forEach(
+            it -> notes.add(it.id() + " is locked, because it has a locked device's address."));
     mirror
         .view()
         .estate()

@@ -107,9 +107,11 @@ public record RecordedEdits(Keyring keyring, Layout layout, String standInSecret
         }
       }
       var specs = new Specs(keyring, layout, 1, view.level());
-      return new ChangePlan(
-              Json.bind(request, ChangesRequest.class), view.estate(), specs, LocalDate.EPOCH)
-          .edits().stream().flatMap(edit -> afterItsRemoval(edit, view.estate())).toList();
+      var plan =
+          new ChangePlan(
+              Json.bind(request, ChangesRequest.class), view.estate(), specs, LocalDate.EPOCH);
+      plan.checkLocks(view);
+      return plan.edits().stream().flatMap(edit -> afterItsRemoval(edit, view.estate())).toList();
     } catch (Rejection | JacksonException e) {
       throw Refused.invalid(String.valueOf(e.getMessage()));
     }

@@ -313,6 +313,19 @@ class AuditReplayTest {
   }
 
   @Test
+  void norDoesALockedOneLockItsWholeNetwork() {
+    apply(
+        "{'devices': [{'name': 'box', 'address': '192.0.2.1', 'platform': 'ios', 'region': 'east', 'secret': 'sixteen-characters'}]}");
+    restored.jumpTo(lost.view());
+    restored.step(new Delta.Marked(List.of(new Mark(Mark.Kind.LOCK, Subject.device("box"), 0))));
+    lost.step(new Delta.Marked(List.of()));
+    apply("{'remove': {'devices': ['box']}}");
+
+    assertThat(replay()).anyMatch(it -> it.startsWith("device:box is locked"));
+    assertThat(locked()).containsExactly(Subject.device("box"));
+  }
+
+  @Test
   void aDeviceSecretThatWasReplacedLetsNobodyIn() {
     apply(
         "{'devices': [{'name': 'core-1', 'address': '192.0.2.0/30', 'platform': 'nxos', 'region': 'east', 'secret': 'sixteen-characters'}]}");
