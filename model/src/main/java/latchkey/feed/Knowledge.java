@@ -80,6 +80,13 @@ public record Knowledge(LocalLocks localLocks, Outlook outlook, View view) {
     return lock != null ? lock : lockIn(view.marks(), principal, device);
   }
 
+  public boolean isLocked(String principal) {
+    Subject subject = Subject.principal(principal);
+    return localLocks.against(principal, "") != null
+        || outlook.marks().lockOn(subject) != 0
+        || view.marks().lockOn(subject) != 0;
+  }
+
   /** Whether a revoked shell may have the principal's plain name on the device. */
   public boolean isPlainRetired(String principal, String device) {
     return view.names().isPlainRetired(principal, device)

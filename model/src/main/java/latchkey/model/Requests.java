@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import latchkey.model.AccessRequest.State;
 import latchkey.wire.Feature;
@@ -49,7 +50,13 @@ public record Requests(Estate estate, Principal caller) {
   }
 
   public Grant ask(
-      String id, String role, List<Device> devices, long durationMs, String reason, long nowMs) {
+      String id,
+      String role,
+      List<Device> devices,
+      long durationMs,
+      String reason,
+      long nowMs,
+      Predicate<String> isLocked) {
     Grant rule =
         grants().values().stream()
             .filter(it -> it.onRequest().isPresent() && it.role().equals(role))
@@ -57,7 +64,7 @@ public record Requests(Estate estate, Principal caller) {
             .filter(it -> it.covers(caller) && devices.stream().allMatch(it::covers))
             .max(
                 Comparator.comparing((Grant it) -> durationMs <= longestMs(it))
-                    .thenComparing(this::hasAnotherApprover)
+                    .thenComparing(it -> hasAnotherApprover(it, isLocked))
                     .thenComparing(it -> it.conditions().holdAt(nowMs))
                     .thenComparing(it -> it.conditions().holdAt(nowMs + durationMs))
                     .thenComparing(it -> it.conditions().fromAddresses().isEmpty())
@@ -336,12 +343,15 @@ public record Requests(Estate estate, Principal caller) {
         .isPresent();
   }
 
-  private boolean hasAnotherApprover(Grant rule) {
+  private boolean hasAnotherApprover(Grant rule, Predicate<String> isLocked) {
+    Optional<Inviter> inviter =
+        Optional.ofNullable(estate.accounts().get(caller.name())).flatMap(Account::inviter);
     return estate
         .accounts()
         .values()
         .map(Account::principal)
-        .anyMatch(it -> rule.isApprovedBy(it) && !it.name().equals(caller.name()));
+        .filter(it -> rule.isApprovedBy(it) && !it.name().equals(caller.name()))
+        .anyMatch(it -> !isLocked.test(it.name()) && inviter.filter(desk -> desk.is(it)).isEmpty());
   }
 
   private static long longestMs(Grant rule) {

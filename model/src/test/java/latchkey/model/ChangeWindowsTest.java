@@ -232,6 +232,7 @@ class ChangeWindowsTest {
   void aRequestGoesUnderAGrantThatSomebodyElseApproves() {
     offer("bob");
     put(rule("team", 8 * HOUR, "ann"));
+    put(rule("of-a-locked-lead", 9 * HOUR, "eve"));
     assertThat(ask("q", NOW).request().orElseThrow().under()).isEqualTo("night");
   }
 
@@ -335,7 +336,8 @@ class ChangeWindowsTest {
   }
 
   private Grant ask(String id, long nowMs) {
-    return as("ann").ask(id, "r", List.of(estate.devices().get("d1")), HOUR, "why", nowMs);
+    return as("ann")
+        .ask(id, "r", List.of(estate.devices().get("d1")), HOUR, "why", nowMs, "eve"::equals);
   }
 
   private Requests as(String name) {

@@ -71,7 +71,8 @@ record RequestEndpoints(Broker broker, EstateEdits edits) {
         request,
         (requests, view, nowMs) -> {
           List<Device> devices = names.stream().map(it -> Specs.knownDevice(view, it)).toList();
-          return requests.ask(id, role, devices, durationMs, reason, nowMs);
+          return requests.ask(
+              id, role, devices, durationMs, reason, nowMs, broker.knowledge()::isLocked);
         });
   }
 
