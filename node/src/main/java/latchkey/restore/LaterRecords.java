@@ -29,10 +29,12 @@ public final class LaterRecords {
       List<Map<String, String>> marks,
       List<Map<String, String>> edits,
       List<Map<String, String>> enrolments,
+      long committedLevel,
       boolean isWhole) {}
 
   /** The events that say what was saved. */
-  public static final Set<String> EVENTS = Set.of("change", "edit", "enrol", "local_lock", "mark");
+  public static final Set<String> EVENTS =
+      Set.of("change", "edit", "enrol", "local_lock", "mark", "upgrade");
 
   private static final TypeReference<Map<String, String>> FIELDS = new TypeReference<>() {};
 
@@ -139,8 +141,19 @@ public final class LaterRecords {
         isWhole = !edits.isEmpty() || number(field(change, "edits")) == 0;
       }
     }
+    long level =
+        ofEvent("upgrade", records).stream()
+            .mapToLong(it -> number(field(it, "level")))
+            .max()
+            .orElse(0);
     return new Change(
-        index, basis.isInAnEarlierEra(index), marks, edits, ofEvent("enrol", records), isWhole);
+        index,
+        basis.isInAnEarlierEra(index),
+        marks,
+        edits,
+        ofEvent("enrol", records),
+        level,
+        isWhole);
   }
 
   /** A request may be planned more than once. The last plan before its index took effect. */

@@ -31,6 +31,7 @@ import latchkey.model.Subject;
 import latchkey.server.api.RecordedEdits;
 import latchkey.server.api.RecordedEdits.Recorded;
 import latchkey.wire.Feature;
+import latchkey.wire.Level;
 
 /**
  * Makes the changes again that only the audit log knows of. Its records hold no secrets, and some
@@ -135,6 +136,7 @@ public final class Replay {
       notes.add(
           "The audit log has changes that an earlier restore or override lost. What they denied is denied again.");
     }
+    raise(change);
     mark(change);
     change.enrolments().forEach(enrolment -> lockIfEnrolled(field(enrolment, "user")));
     change.edits().forEach(this::allowForSecrets);
@@ -157,6 +159,15 @@ public final class Replay {
 
   static String nameOf(Map<String, String> edit) {
     return Recorded.of(edit).map(it -> it.kind().word() + ' ' + it.name()).orElse("");
+  }
+
+  /** Later edits must be made at their own level. The commit of login names needs every shard. */
+  private void raise(LaterRecords.Change change) {
+    if (!change.isFromAnEarlierEra()
+        && Feature.LOGIN_NAMES.isOnAt(mirror.level())
+        && change.committedLevel() > mirror.level()) {
+      mirror.step(new Delta.Raised((int) Math.min(change.committedLevel(), Level.NEWEST)));
+    }
   }
 
   private void mark(LaterRecords.Change change) {

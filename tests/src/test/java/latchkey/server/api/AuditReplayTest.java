@@ -326,6 +326,18 @@ class AuditReplayTest {
   }
 
   @Test
+  void aCommitOfALevelIsMadeAgain() {
+    var earlier = new Mirror();
+    earlier.step(new Delta.Raised(Level.NEWEST - 1));
+    restored.jumpTo(earlier.view());
+    record("upgrade", "outcome", "ok", "level", "" + Level.NEWEST, "index", "2");
+
+    replay();
+
+    assertThat(restored.level()).isEqualTo(Level.NEWEST);
+  }
+
+  @Test
   void aDeviceSecretThatWasReplacedLetsNobodyIn() {
     apply(
         "{'devices': [{'name': 'core-1', 'address': '192.0.2.0/30', 'platform': 'nxos', 'region': 'east', 'secret': 'sixteen-characters'}]}");
