@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from blackbox import seconds_until
-from regions_kit import Lab, Shell, check, control, faults, need, run
+from regions_kit import Shell, check, control, faults, need, run
 
 PAST_THE_CACHE_S = 22
 

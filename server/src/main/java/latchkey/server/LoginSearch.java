@@ -2,6 +2,7 @@ package latchkey.server;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -94,22 +95,26 @@ final class LoginSearch {
     return found;
   }
 
-  /** A region that is cut off asks only its own shard. */
+  /** Again if a step began meanwhile, in which the login may have slipped past. */
   private CompletableFuture<Void> askAllBut(Layout.Shard home, long untilMs) {
+    List<Layout.Shard> others = othersThan(home);
+    var asked = others.stream().map(this::ask).toArray(CompletableFuture<?>[]::new);
+    return core.failingAfter(
+            untilMs - core.loop.monotonicMs(), Refusal.NO_STORE, CompletableFuture.allOf(asked))
+        .handle((_, _) -> core.loop.monotonicMs() < untilMs && !others.equals(othersThan(home)))
+        .thenCompose(moved -> moved ? askAllBut(home, untilMs) : completedFuture(null));
+  }
+
+  /** A region that is cut off asks only its own shard. */
+  private List<Layout.Shard> othersThan(Layout.Shard home) {
     Layout layout = core.around.layout();
     int own = layout.indexOf(core.around.self().region());
-    var asked =
-        IntStream.range(0, Layout.REGIONS)
-            .mapToObj(region -> layout.homeIn(region, asker.device().name()))
-            .distinct()
-            .filter(
-                it ->
-                    !it.equals(home)
-                        && (it.region() == own || core.lease.standing() != Standing.CUT))
-            .map(this::ask)
-            .toArray(CompletableFuture<?>[]::new);
-    return core.failingAfter(
-        untilMs - core.loop.monotonicMs(), Refusal.NO_STORE, CompletableFuture.allOf(asked));
+    return IntStream.range(0, Layout.REGIONS)
+        .mapToObj(region -> layout.homeIn(region, asker.device().name()))
+        .distinct()
+        .filter(
+            it -> !it.equals(home) && (it.region() == own || core.lease.standing() != Standing.CUT))
+        .toList();
   }
 
   private CompletableFuture<LineSummary> ask(Layout.Shard shard) {

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Layout;
+import latchkey.model.Line;
 import latchkey.model.Lineage;
 import latchkey.model.Place;
 import latchkey.model.Refusal;
@@ -22,7 +23,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class Naming {
   /** All that decides where the lines of an address are kept, and how they are named. */
-  private record Owner(Place place, int generation, Layout.Shard home, List<Layout.Shard> hosts) {}
+  private record Owner(Place place, int generation, Layout.Shard home, List<Layout.Shard> hosts) {
+    /** A {@link LoginSearch} follows the hosts by itself. */
+    boolean keepsLike(@Nullable Owner other, Line line) {
+      return other != null
+          && equals(
+              line.mayBeKeptAnywhere()
+                  ? new Owner(other.place, other.generation, other.home, hosts)
+                  : other);
+    }
+  }
 
   /** Finds the record that a request is about. */
   interface Finder {
@@ -62,7 +72,9 @@ final class Naming {
         .get()
         .thenApply(
             answer -> {
-              if (!isNamedSo || hasChanged(finder, owner)) {
+              Owner now = ownerBy(finder);
+              if (!isNamedSo
+                  || (owner == null ? now != null : !owner.keepsLike(now, asker.line()))) {
                 throw new Refused(Refusal.NO_STORE);
               }
               return answer;

@@ -23,6 +23,7 @@ import latchkey.model.Layout;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
 import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Drainage;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Shell;
@@ -80,6 +81,21 @@ class BesideADrainTest {
     }
 
     assertThat(shells).flatMap(it -> it.commands).allMatch(it -> it.await() == PERMITTED);
+  }
+
+  @InWorlds
+  void aStepVoidsNoDenialThatHasWaitedForASilentRegion(long seed) {
+    var world = World.threeRegions(seed);
+    Client east = world.region(EAST);
+    Shell shell = east.logIn(BACKUP, Population.device(EAST, Platform.JUNOS));
+    assertThat(east.revoke(shell)).isEqualTo(SAVED);
+    world.cutOff(CENTRAL);
+    world.runFor(ofSeconds(10));
+
+    var exec = shell.execAt(east.server());
+    new Drainage(east.server()).order(WEST, EAST, false);
+
+    assertThat(exec.await()).isEqualTo(REVOKED);
   }
 
   @InWorlds
