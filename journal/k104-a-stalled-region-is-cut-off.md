@@ -24,6 +24,8 @@
 A model that read this argument found it too wide. The marks are still lost if the servers were paused too, if the only running ones are not lookouts, or if a lookout restarts before its witness is back.
 A paused process's kernel still takes bytes, so a directory that pushed its marks could cure the first. That was not built. `LeaseEndsTest` has it as a known issue.
 
+[A later change](k104-marks-are-sent-unasked.md) built it.
+
 ## What no design can decide
 
 Take two histories. In the first, every machine of the region loses power, a mark is saved, the region is cut off 3 s later, and its machines start. In the second the cut comes before the mark. No process ran between the stop and the cut, and no packet is waiting. So every disk, memory and clock in the region is the same. P7 demands a permit in the second, and so the first gets one.
