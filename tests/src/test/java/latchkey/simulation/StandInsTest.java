@@ -18,6 +18,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.Platform;
 import latchkey.server.Roster;
@@ -107,11 +108,14 @@ class StandInsTest {
     world.runFor(ofSeconds(5));
 
     long askedAtMs = world.scheduler().nowMs();
-    var probing = world.history().mint(east.server(), signedIn, ROUTER).attempt();
+    var probing =
+        Stream.generate(() -> world.history().mint(east.server(), signedIn, ROUTER).attempt())
+            .limit(256)
+            .toList();
     assertThat(east.tryMint(signedIn, ROUTER)).isEqualTo(NO_STORE);
     assertThat(world.scheduler().nowMs() - askedAtMs).isLessThan(100);
-    // Only a probe of its own can tell it from the mint that follows the heal.
-    assertThat(probing.await()).isEqualTo(NO_STORE);
+    // Only a later probe can tell those that may wait from the mint that follows the heal.
+    assertThat(probing).extracting(it -> it.await()).containsOnly(NO_STORE);
     assertThat(world.scheduler().nowMs() - askedAtMs).isLessThan(1100);
 
     world.heal();
