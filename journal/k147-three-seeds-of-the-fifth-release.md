@@ -34,3 +34,6 @@ The checker was wrong. It now accepts no decision there, and still no permit. `S
 
 It let any token go unanswered during a fault once its home had changed. It now does so only if that home was called lost, or if the token is gone: expired, lost with a disk, or past its receipt's minute.
 A shard has only a token's hash. One that names another region may be a stand-in's fresh token, and a refusal is final, so it needs that region's word.
+
+Two fresh seeds then showed slips of the checker. In plain seed 771940046 it looked for the restart in the device's own region, and the token was a stand-in's.
+In 700020233 of `--draining`, a local lock went to a drain's host and from there after its box. The checker knew each hop, but not one after the other.

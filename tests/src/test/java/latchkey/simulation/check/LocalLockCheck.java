@@ -10,13 +10,12 @@ import static latchkey.simulation.Invariant.P15_THE_LOCALLY_LOCKED_ARE_DENIED;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import latchkey.model.Device;
-import latchkey.model.Drain;
 import latchkey.model.Mark;
 import latchkey.model.Subject;
 import latchkey.simulation.Tally;
@@ -64,9 +63,7 @@ final class LocalLockCheck {
       if (server.holds(lock)) {
         tally.check(
             EVERY_REFUSAL_HAS_A_CAUSE,
-            server.region() == lock.region
-                || hasFollowedItsBox(lock, server)
-                || hasFollowedADrain(lock, server),
+            server.region() == lock.region || mayHaveFollowed(lock, server.region()),
             evidence);
         owed.add(new Owed(server, server.runs(), lock));
         world
@@ -84,44 +81,42 @@ final class LocalLockCheck {
     }
   }
 
-  /**
-   * Whether the locked name is at home in the server's region, and one of its boxes has moved in
-   * the lock's region since the author signed in.
-   */
-  private boolean hasFollowedItsBox(LockHere lock, Server server) {
-    return recordsOf(lock)
-        .filter(it -> it.region().equals(server.region().label()))
-        .anyMatch(record -> movesAfter(lock).anyMatch(move -> takesABoxOf(record, move, lock)));
+  /** It may come by way of the third region, after a box or with a drain in either hop. */
+  private boolean mayHaveFollowed(LockHere lock, Region to) {
+    BiPredicate<Region, Region> hop =
+        (giver, taker) ->
+            followsItsBox(lock, giver, taker)
+                || followsADrain(lock, giver.number(), taker.number());
+    return hop.test(lock.region, to)
+        || to.others().stream().anyMatch(by -> hop.test(lock.region, by) && hop.test(by, to));
   }
 
   /**
-   * Whether drains since the lock was sent lead from its region to the server's. A drained region
-   * gives its locks to whichever keeps its devices, and a region that devices leave to their next.
+   * Whether the locked name is at home in the taker, and one of its boxes has moved in the giver
+   * since the author signed in.
    */
-  private boolean hasFollowedADrain(LockHere lock, Server server) {
+  private boolean followsItsBox(LockHere lock, Region giver, Region taker) {
+    return recordsOf(lock)
+        .filter(it -> it.region().equals(taker.label()))
+        .anyMatch(record -> movesAfter(lock).anyMatch(move -> takesABoxOf(record, move, giver)));
+  }
+
+  /**
+   * By a drain since the lock was sent. A drained region gives its locks to whichever keeps its
+   * devices, and a region that devices leave to their next.
+   */
+  private boolean followsADrain(LockHere lock, int giver, int taker) {
     long sentAt = lock.attempts.stream().mapToLong(Attempt::markIndex).min().orElse(0);
     Long first = history.drains.floorKey(sentAt);
-    List<Drain> drains =
-        history.drains.tailMap(first == null ? sentAt : first, true).values().stream()
-            .flatMap(it -> it.all().stream())
-            .toList();
-    var reached = new HashSet<>(Set.of(Region.ALL.indexOf(lock.region)));
-    for (int hop = 1; hop < Region.ALL.size(); hop++) {
-      for (Drain drain : drains) {
-        if (reached.contains(drain.plan().region()) && drain.isMoving()) {
-          reached.add(drain.from());
-        }
-        if (reached.contains(drain.isMoving() ? drain.from() : drain.plan().region())) {
-          reached.add(drain.to());
-        }
-      }
-    }
-    return reached.contains(Region.ALL.indexOf(server.region()));
+    return history.drains.tailMap(first == null ? sentAt : first, true).values().stream()
+        .flatMap(it -> it.all().stream())
+        .filter(it -> it.region() == giver || (it.isMoving() && it.from() == giver))
+        .anyMatch(it -> it.to() == taker || (it.isMoving() && it.from() == taker));
   }
 
-  private boolean takesABoxOf(Device record, Move move, LockHere lock) {
+  private boolean takesABoxOf(Device record, Move move, Region giver) {
     return move.boxes.stream()
-        .filter(box -> move.before.get(box).region().equals(lock.region.label()))
+        .filter(box -> move.before.get(box).region().equals(giver.label()))
         .filter(box -> box.records().stream().anyMatch(it -> it.region().equals(record.region())))
         .anyMatch(box -> box.mayHaveShellsOf(record.name(), world.scheduler().nowMs()));
   }
