@@ -16,7 +16,7 @@ The report of locks that a restore brought back goes by lock too, and names the 
 
 - **Counting only locks of the old era** would have mended the script. But a replay's lock for a lost password would still have passed for the witness's.
 - **One note for each lock** could be 450,000 after a lost `reseal`. The locks of one lost change are written as one change, so one note for each change is enough.
-- **Sending a plain revocation** for the old password needs no new format. But after a long cut it would end the user's good sign-ins and shells. `Delta.Lost` now retires only plain names, and only in an estate that has an upstream.
+- **Sending a plain revocation** for the old password needs no new format. But after a long cut it would end the user's good sign-ins and shells. `Delta.Lost` now retires only plain names.
 - **A new audit field** for the leaver would not help with logs that exist already.
 
 The directory goes by what the witness sent, not by its own level, since a witness may have yet to hear of the commit.
@@ -24,7 +24,7 @@ The directory goes by what the witness sent, not by its own level, since a witne
 ## What a tester of this fix found
 
 - The replay took an engineer with no group who was *handed* to a sync for a leaver, and dropped its password. A leaver must now have had the same id before.
-- The replay skipped revocations from before the first upstream. It now makes all of them. A witness still hands over retirements only if it knows of an upstream.
+- The replay skipped revocations from before the first upstream. It now makes all of them. A witness hands over its retirements too, whether or not there is an upstream yet (`soItDoesIfTheFirstUpstreamComesLater`).
 
 ## Cost
 

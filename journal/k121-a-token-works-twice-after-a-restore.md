@@ -21,7 +21,10 @@ It dropped the tokens only if the parcel had left before its own restart, which 
 
 Levels 2 and 3 are frozen, and end no token at a restart. Inside a cut the shard cannot learn that it was restored, so it spent such a token again.
 Its leader now hands the request to the log as one from the wrong address, until the region has been confirmed. Those levels refuse that, and remember it, so each copy gets the same answer from every release.
-The note of the restart is in no snapshot of those levels. So the fault remains if the members also restart from new snapshots within the token's life.
+The note of the restart is in no snapshot of those levels, so at first a second restart forgot it. But a snapshot's term shows that some such restart has been, and it lists its outages. A member now takes the last outage for one, unless the region was confirmed since.
+
+Level 1 takes a request from any address, and lists no outages. There the leader itself refuses each unspent token from before the restart, or from before its snapshot. That level never learns of a restore, so this lasts until they expire.
+The cost falls only on a shard below level 4 that has once lost power: it can refuse good tokens after a later restart. Test: `RestoresTest.norAtAnEarlyLevelWhoseMembersThenRestartFromNewSnapshots`.
 
 ## Not reproduced
 

@@ -21,3 +21,7 @@ So from level 6 a server reports how *many* records it had kept, in up to twelve
 
 It costs under 500 bytes for each run in the directory. A loss inside the oldest stretch, or after a server's last report, still goes unseen.
 Tests: `GapsTest.soDoesOneThatHasOnlyTheEndOfARun` and `KeptRecordsTest`.
+
+## No directory member
+
+The check for lost records was skipped in silence while no directory member answered. A search now asks each member in turn, and names every region if none answers. A script on a lab shows it; the suite has no test.

@@ -4,6 +4,7 @@
 
 **Fix.** A topology with `oidc` is refused unless it has `require_acr`, `require_amr` or `provider_requires_second_factor: true`.
 
-Demanding `amr: mfa` by default was rejected, since many providers leave `amr` out. A server's own `config.yaml` is not refused, because one from 0.5.0 must open during an upgrade. That server logs a warning, and still demands nothing until its file is issued again.
+Demanding `amr: mfa` by default was rejected, since many providers leave `amr` out. A server's own `config.yaml` is not refused, because one from 0.5.0 must open during an upgrade. That server logs a warning, and refuses an ID token whose `amr` is `pwd` alone.
+It still takes one that names no method. Refusing that would end single sign-on in the middle of an upgrade, for every provider that leaves `amr` out. That is a choice, and the bug is open (`IdTokensTest.soIsATokenThatNamesNoMethod`).
 
 **Test.** `TopologyTest.singleSignOnNeedsASecondFactorOrTheOperatorsWord`.

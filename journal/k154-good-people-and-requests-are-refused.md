@@ -16,3 +16,5 @@
 | A request went under a grant that only its author approves | A grant with another approver comes first, then one that lasts and has no addresses | `ChangeWindowsTest` |
 
 **Cost.** A provider that hangs holds each of a server's 16 calls for 10 s, not 3.
+
+A model tester then locked the only approver of the longer of two grants, and a request went under that one. An approver who is locked, or who invited the author, no longer counts (`aRequestGoesUnderAGrantThatSomebodyElseApproves`).

@@ -17,7 +17,10 @@ A last row with fewer cells than the header and no line end refuses the file. Ot
 ## The cost, and what is left
 
 A cut inside the last column, or between rows, gives a valid table. One such cut still shows, and it is the worst: a NetBox address in the last column that lacks the mask of the rows above. That is refused too (`soIsAnExportThatIsCutInsideItsLastAddress`).
-Any other has the bytes of a whole file, since RFC 4180 asks for no line end after the last row and 0.3.0 took such files. Only the limit on pruning guards against it, and `soIsATableThatIsCutInsideAnyOtherLastCell` is expected to fail.
+Any other has the bytes of a whole file, since RFC 4180 asks for no line end after the last row. We first took such files, because 0.3.0 had. But half of `core-restricted` is `core`, which is a wrong permit.
+So a last row with no line end is now refused, unless its last cell is quoted, is in a column that is skipped, or is an address with its mask (`soIsATableThatIsCutInsideAnyOtherLastCell`). The price is a clear error for some whole files.
+
+A cut between two rows leaves a whole table with its line end, and nothing can tell. Only the limit on pruning guards against it.
 
 ## The tests
 

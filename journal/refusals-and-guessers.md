@@ -33,7 +33,9 @@ One lab with an 80 ms round trip, 19 refusals of each kind in each region, in ra
 
 ## What is left
 
-The right password is 1 to 9 ms slower at the median. That is inside the spread, but many tries of one password might show it.
+The right password was 1 to 9 ms slower at the median, which many tries might have shown. It proposed a spend, where a wrong one only waited for a barrier.
+A wrong one now proposes a spend too, for a name that nobody has, which every release refuses without counting it. It costs an entry that the directory remembers for two minutes.
+In the simulation both take exactly as long (`CodesTest.aRightPasswordWithAWrongCodeTakesNoLongerThanAWrongOne`), and 80 pairs on a lab showed no difference. Some microseconds of the directory's own work still differ.
 
 ## The index confirmed a password
 

@@ -1,0 +1,31 @@
+# A restore or an override skipped what the audit log knew
+
+**Found by** a model's reading of the manual, and then shown on a lab.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Two regions lost all but their audit folders. After the override, a job that they had locked signed in | Only witnesses added to an override | From level 6 a server reads the log, and the directory takes what the lost changes denied |
+| A cut region was lost with the directory. After the restore, a job that it had locked locally signed in | The replay read only saved changes | It saves each local lock that no witness lists and nobody has lifted |
+| A lock whose result was never recorded was gone | The same | It makes a lock or revocation that was asked for, unless it was refused or its author lacks the right |
+
+## Who reads the log after an override
+
+| Option | Judgement |
+|---|---|
+| The directory's leader | No. It has no keyring to plan an edit with, and may not search the log |
+| The operator, with a command | No. The lock is lifted for whoever does not know of it |
+| Every server | No. Three hundred would run the same search |
+| One server at a time, by the leader's word | Chosen. The directory keeps the unread period until one says that it has read it all |
+
+The server runs the restore's own replay on a copy of its view, in the mode that only denies, and sends the result.
+The directory skips any change that a witness has covered, since only a witness knows that a lock was released again. That is why a server waits a few seconds first.
+It does not count the log's index as heard, because the log may lack a change that a late witness has. Each step is remembered instead, so a second reading undoes no unlock.
+
+**Cost.** A lock that only the log has is lifted for the first seconds of the new era: 4 s in one run on a lab. A principal or device whose edit only the log has is locked, even if the edit was harmless.
+A restore searches a day further back for marks.
+
+**What is left.** An override below level 6 reads nothing. Nor does any override take a local lock, or a restore one that is over a day old.
+
+**A wrong guess.** My first script passed for another reason: the lab's relay had held the lock for the cut region's witness.
+
+**Tests.** In `AuditReplayTest`: `soIsALockThatWasOnlyAskedFor...`, `soIsALocalLock...`, `aRunningDirectoryIsToldWhatTheLostChangesDenied`, and two that walk every kind of record. `LateAdminsTest.aLockFromTheAuditLogIsTakenOnceAndBesideNoWitnesssCopy`.
