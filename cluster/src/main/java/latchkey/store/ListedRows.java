@@ -158,7 +158,7 @@ record ListedRows(
         whereIs(log.line(), row.sinceIndex()),
         tasks.stream().skip(1).toList(),
         good.stream().mapToLong(it -> it.serials().mintIndex()).max().orElse(0),
-        row.sighting() == Row.Sighting.GONE);
+        row.sighting());
   }
 
   /** Those that its Class proves to be this login's. */

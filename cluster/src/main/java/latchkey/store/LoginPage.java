@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import latchkey.model.Line;
 import latchkey.model.Refusal;
+import latchkey.store.logins.Row;
 import latchkey.store.shells.Seen;
 import latchkey.store.shells.ShellListing;
 import latchkey.store.shells.Whereabouts;
@@ -38,7 +39,6 @@ public record LoginPage(
    * @param shells how many may be open on the line
    * @param otherTasks of its further shells over RADIUS, besides the login's own task
    * @param newestGoodMint the highest mark index at which a good login on the line was minted, or 0
-   * @param answered its device has answered a Disconnect-Request for its whole line
    */
   public record Listed(
       Login login,
@@ -49,7 +49,7 @@ public record LoginPage(
       @Since(3) Whereabouts where,
       @Since(4) List<String> otherTasks,
       @Since(4) long newestGoodMint,
-      @Since(6) boolean answered) {
+      @Since(6) Row.Sighting sighting) {
     public Listed(
         Login login,
         boolean revoked,
@@ -59,7 +59,16 @@ public record LoginPage(
         Whereabouts where,
         List<String> otherTasks,
         long newestGoodMint) {
-      this(login, revoked, lineRefusal, shells, seen, where, otherTasks, newestGoodMint, false);
+      this(
+          login,
+          revoked,
+          lineRefusal,
+          shells,
+          seen,
+          where,
+          otherTasks,
+          newestGoodMint,
+          Row.Sighting.NONE);
     }
 
     Listed besideGoodLoginsOn(String device) {
@@ -83,7 +92,7 @@ public record LoginPage(
           where,
           otherTasks,
           newestGoodMint,
-          answered);
+          sighting);
     }
   }
 

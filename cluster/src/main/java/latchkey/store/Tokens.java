@@ -425,7 +425,8 @@ final class Tokens {
                 lastNumber,
                 nowMs,
                 redeem.loginLifetimeMs(),
-                unspentOnDevices.of(holderAndDevice(token)) > 0),
+                unspentOnDevices.of(holderAndDevice(token)) > 0,
+                nowMs - redeem.sender().map(Sender::ageMs).orElse(0L)),
             redeem.sender().map(Sender::rememberedShells).orElse(0));
     return receipt.redemption(false, Optional.of(lines.get().summary(line, nowMs)));
   }

@@ -497,6 +497,21 @@ class LoginRightsTest {
   }
 
   @Test
+  void norIsAResentOneIfThatLoginWasAtItsPromptWhenTheShellsOwnCame() {
+    Session late = shard.mint("alice", router);
+    Session shell = shard.logIn("alice", router);
+    shell.account(EXEC, Long.toString(shell.serial));
+    shard.runFor(3000);
+    late.ageMs = 4000;
+    late.redeem(shell.line);
+    shell.account(EXEC, Long.toString(late.serial));
+
+    shard.logOut(shell.signIn);
+
+    assertThat(shell.command()).contains(NO_LOGIN);
+  }
+
+  @Test
   void noExecIsCountedOfALoginThatNoOtherTokenCanFollow() {
     shard.mint("alice", nexus);
     shard.mint("bob", router);

@@ -10,6 +10,7 @@ import latchkey.model.Edit;
 import latchkey.model.Line;
 import latchkey.model.Platform;
 import latchkey.store.Shard.Session;
+import latchkey.store.logins.Row;
 import latchkey.store.logins.SessionRecord;
 import latchkey.store.shells.Scope;
 import latchkey.wire.Level;
@@ -37,6 +38,20 @@ class OtherHomesTest {
     assertThat(shard.page(LoginQuery.UNSTOPPABLE, 0, 9).logins())
         .extracting(it -> it.login().token().subject())
         .containsExactly(open.token());
+  }
+
+  @Test
+  void whatADeviceHasShownOfARadiusShellOutlastsAStartThatMayBeAStandIns() {
+    Session stopped = shard.logInOverRadius(shard.signIn("alice"), junos, "1");
+    Session answered = shard.logInOverRadius(shard.signIn("alice"), junos, "2");
+    shard.logInOverRadius(shard.signIn("alice"), junos, "3");
+    stopped.account(START, "a").account(STOP, "a").account(START, "b");
+    answered.account(SessionRecord.Kind.ANSWERED, Long.toString(answered.serial));
+    shard.restart();
+
+    assertThat(shard.page(ALL, 0, 9).logins())
+        .map(LoginPage.Listed::sighting)
+        .containsExactlyInAnyOrder(Row.Sighting.STOPPED, Row.Sighting.GONE, Row.Sighting.NONE);
   }
 
   @Test

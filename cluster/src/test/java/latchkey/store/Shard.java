@@ -61,6 +61,7 @@ final class Shard {
     Line line;
     String task;
     String origin = "";
+    long ageMs;
 
     private Session(SignIn signIn, Device device) {
       this.signIn = signIn;
@@ -93,7 +94,7 @@ final class Shard {
       var attributes = new Bytes(new byte[line.isOverRadius() ? 1 : 0]);
       var sender =
           new StoreCommand.Sender(
-              address(), Digest.of("request " + serial), attributes, budget, "");
+              address(), Digest.of("request " + serial), attributes, budget, "", ageMs);
       var answer =
           (Redemption)
               state.apply(

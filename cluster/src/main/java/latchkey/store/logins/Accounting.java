@@ -56,6 +56,19 @@ final class Accounting {
         log.sessions());
   }
 
+  /** So that a start which may be anybody's does not make them seem never to have stopped. */
+  static LineLog notingWhatStopped(LineLog log) {
+    return log.with(
+        log.rows().stream()
+            .map(
+                it ->
+                    it.listed() || it.sighting() != Row.Sighting.NONE
+                        ? it
+                        : it.seenAs(Row.Sighting.STOPPED))
+            .toList(),
+        log.sessions());
+  }
+
   /** The line must have no login that could have sent the command but revoked ones. */
   static LineLog stillOpen(LineLog log) {
     LineLog open = used(log);

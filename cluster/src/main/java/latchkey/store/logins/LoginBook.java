@@ -137,14 +137,18 @@ public final class LoginBook {
         .leftBeside(mint, doubts.count());
   }
 
-  /** An older login's exec that nobody counts could be taken for this one's. */
+  /**
+   * An older login's exec that nobody counts could be taken for this one's. So could a resent one,
+   * if this login was under way when the older one came, and so may well be a late copy.
+   */
   private Row.Exec execOf(Opening opening, LineLog beside) {
     boolean counted =
         beside.line().kind() == LineKind.OWN_PORT
             && Feature.FINAL_ENDINGS.isOnAt(mirror.level())
             && (beside.rows().isEmpty()
                 ? opening.hasARival()
-                : beside.rows().getLast().exec() != Row.Exec.UNCOUNTED);
+                : beside.rows().getLast().exec() != Row.Exec.UNCOUNTED
+                    && beside.newest(Row.Terms::atMs) <= opening.begunByMs());
     return counted ? Row.Exec.AWAITED : Row.Exec.UNCOUNTED;
   }
 
@@ -170,6 +174,11 @@ public final class LoginBook {
       return false;
     }
     LineLog after = Accounting.after(log, record.heardBy(nowMs), stranger(record.line()));
+    if (record.kind() == SessionRecord.Kind.STOP
+        && record.line().isOverRadius()
+        && Feature.FINAL_ENDINGS.isOnAt(mirror.level())) {
+      after = Accounting.notingWhatStopped(after);
+    }
     boolean mayBeAnothers = isAnybodysStop(record);
     if (mayBeAnothers && mirror.view().names().hadAnotherHome(record.line())) {
       after = after.settingAsideWhatStoppedSince(log);

@@ -8,10 +8,17 @@ import latchkey.model.Minted;
  * @param mint its place among the shard's mints
  * @param lastMint the shard's newest mint now
  * @param hasARival its principal has another unspent token for the device
+ * @param begunByMs its device had begun the login by then
  */
 public record Opening(
-    Minted token, long mint, long lastMint, long nowMs, long lifetimeMs, boolean hasARival) {
+    Minted token,
+    long mint,
+    long lastMint,
+    long nowMs,
+    long lifetimeMs,
+    boolean hasARival,
+    long begunByMs) {
   public Opening(Minted token, long mint, long lastMint, long nowMs, long lifetimeMs) {
-    this(token, mint, lastMint, nowMs, lifetimeMs, false);
+    this(token, mint, lastMint, nowMs, lifetimeMs, false, nowMs);
   }
 }

@@ -62,13 +62,15 @@ public record Row(
     CAME
   }
 
-  /** What is known of a revoked login's shell, apart from its records. */
+  /** What is known of a revoked login's shell, whichever records list it again. */
   public enum Sighting {
     NONE,
     /** Its device has answered a Disconnect-Request for its whole line. */
     GONE,
     /** It has asked about a command since its name was closed. */
-    OPEN
+    OPEN,
+    /** It is over RADIUS, and has been taken for stopped. */
+    STOPPED
   }
 
   /** Whose logins a row stands for. */

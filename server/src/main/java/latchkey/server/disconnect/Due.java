@@ -8,6 +8,7 @@ import latchkey.model.Marks;
 import latchkey.model.RadiusSession;
 import latchkey.store.Login;
 import latchkey.store.LoginPage;
+import latchkey.store.logins.Row;
 import latchkey.store.logins.SessionRecord;
 import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
@@ -23,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * @param marked a mark is meant for them, and they are not revoked merely for being inherited
  * @param besideLaterLogins some of those good logins came after that mark
  * @param stopped their stop records have come, which need not mean that their connection has ended
- * @param answered their device has answered a request for their whole line
  * @param login null if they have lost their names
  */
 record Due(
@@ -34,7 +34,7 @@ record Due(
     boolean marked,
     boolean besideLaterLogins,
     boolean stopped,
-    boolean answered,
+    Row.Sighting sighting,
     @Nullable Login login) {
   /**
    * An heir's copy of a login is on another line, since it may be on another box.
@@ -54,10 +54,15 @@ record Due(
     }
   }
 
+  /** Whether their device has answered a request for their whole line. */
+  boolean answered() {
+    return sighting == Row.Sighting.GONE;
+  }
+
   /** What tells its shard that the device has answered, unless that would say nothing new. */
   Stream<SessionRecord> asAnswered() {
     return Stream.ofNullable(login)
-        .filter(_ -> key.session().isEmpty() && !stopped && !answered)
+        .filter(_ -> key.session().isEmpty() && !stopped && !answered())
         .map(it -> Long.toString(it.token().serial()))
         .map(serial -> new SessionRecord(SessionRecord.Kind.ANSWERED, key.line(), serial, 0, 0));
   }
@@ -74,7 +79,7 @@ record Due(
             .anyMatch(
                 it ->
                     stopped
-                        || answered
+                        || sighting != Row.Sighting.NONE
                         || (mayHaveBeenTried
                             && !view.marks().singleOutAfter(own.token(), it.token().mintIndex())));
   }
@@ -111,7 +116,7 @@ record Due(
                     marked,
                     later,
                     listed.shells() == 0 && listed.seen().region().isPresent(),
-                    listed.answered(),
+                    listed.sighting(),
                     login));
   }
 
@@ -119,7 +124,16 @@ record Due(
     var whole = new Key(row.line(), "", "");
     if (row.scope() == Scope.PRINCIPAL && row.unasked()) {
       return Stream.of(
-          new Due(whole, row.seen(), !row.hitWhileOpen(), 0, false, false, false, false, null));
+          new Due(
+              whole,
+              row.seen(),
+              !row.hitWhileOpen(),
+              0,
+              false,
+              false,
+              false,
+              Row.Sighting.NONE,
+              null));
     }
     if (!row.line().isOverRadius()) {
       return Stream.empty();
@@ -131,6 +145,8 @@ record Due(
                 .map(it -> new Key(row.line(), RadiusSession.tokenIn(it), RadiusSession.idIn(it)))
                 .filter(key -> !key.session().isEmpty());
     return keys.map(
-        key -> new Due(key, row.seen(), true, row.shells(), true, false, false, false, null));
+        key ->
+            new Due(
+                key, row.seen(), true, row.shells(), true, false, false, Row.Sighting.NONE, null));
   }
 }

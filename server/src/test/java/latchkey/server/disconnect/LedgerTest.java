@@ -28,6 +28,7 @@ import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.store.Login;
 import latchkey.store.LoginPage;
+import latchkey.store.logins.Row;
 import latchkey.store.logins.SessionRecord;
 import latchkey.store.shells.Scope;
 import latchkey.store.shells.Seen;
@@ -285,7 +286,7 @@ class LedgerTest {
     assertThat(ledger.hasEndedAllBeside(due)).isTrue();
     assertThat(
             ledger.hasEndedAllBeside(
-                new Due(due.key(), SEEN, false, 2, true, false, false, false, null)))
+                new Due(due.key(), SEEN, false, 2, true, false, false, Row.Sighting.NONE, null)))
         .isFalse();
   }
 
@@ -412,7 +413,7 @@ class LedgerTest {
         it.where(),
         List.of(),
         it.newestGoodMint(),
-        true);
+        Row.Sighting.GONE);
   }
 
   private static UnnamedRow row(String device, Scope scope) {
