@@ -32,3 +32,19 @@ A subject's 33rd lock still replaces its 32nd. Refusing it would fail a whole gr
 ## Second pass
 
 A model tester of this fix gave a locked record a new address and then renamed it. The rename cleared the old name's lock, through which the vacant address was locked. A name now keeps its lock while it has such an address. `apply` also says when a record inherits one.
+
+## Third pass: the 33rd lock, and late unlocks
+
+From level 6 a subject's locks have no bound. The feared quadratic unlock is kept small another way: a server refuses an unlock that would release over 5,000 locks. We did not time it. Test: `BoxLocksTest.aThirtyThirdLockStandsBesideTheOthers`.
+
+`latchkey unlock --retry ID` could lift a lock that was saved after the first attempt, and so could a first attempt that a proxy held. The command now ends its request id with `-seen-INDEX`, and a server refuses such an unlock if an operator's lock is newer. The date travels with every retry, even one after a restore or after the directory has forgotten the id.
+
+| Option | Why not |
+|---|---|
+| The command looks the locks up, and names them | A retry would name other locks, and be refused as a different request |
+| A header with the index | A retry by hand would carry a new one |
+| A field in the request | A server of 0.5.0 refuses unknown fields |
+| Refuse every unlock with no lock and no date | It breaks each program that follows the manual of 0.5.0 |
+
+It costs the command one request for the status. A server that is not current gives no date, since it may lack the lock that is meant.
+A program's undated unlock can still lift a newer lock, and a dated one a newer lock for wrong codes. Tests: `LateRequestsTest.norDoesOneWithADatedIdHoweverItWasHeldUp`, and the known issue after it.

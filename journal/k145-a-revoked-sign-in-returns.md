@@ -24,3 +24,8 @@ A principal's `Retirement` keeps the epoch before which no sign-in has logged in
 
 It counts marks from level 6 on. A sign-in that was revoked by itself can still do it once more, unless its principal is revoked too. Ending that means keeping every revoked sign-in for good.
 Refusing every old sign-in would break `logout --revoke` after a weekend.
+
+## Second pass
+
+A principal's `Retirement` now also keeps the last 64 of its sign-ins that a mark has named, and those are refused too. Older ones need no entry once a later mark has moved the epoch past them. So a sign-in can return only if 64 others of its principal were revoked within about a day after it, and none since.
+To move the epoch at every such mark needs no list, but would refuse the `logout --revoke` of a good sign-in from the same day. Test: `LogoutTest.norIfItWasRevokedAloneThoughAnotherSignInOfThatTimeStillDoes`.
