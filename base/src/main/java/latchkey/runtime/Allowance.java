@@ -176,7 +176,7 @@ final class Allowance {
   }
 
   private double leewayPerS() {
-    return leeway.covers(lastBacklogMs, backlogGain(), demandPerS)
+    return leeway.covers(lastBacklogMs, backlogGain(), demandPerS, usual.isNear(demandPerS))
         ? Math.min(LEEWAY_TIMES_DEMAND * demandPerS, LEEWAY_TIMES_CAPACITY * capacity.perS())
         : 0;
   }

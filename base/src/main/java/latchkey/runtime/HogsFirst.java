@@ -9,20 +9,37 @@ import java.util.function.LongSupplier;
  * call it.
  */
 public final class HogsFirst {
+  /** A refused hog goes back and forth between servers. */
+  private static final long HOG_LASTS_MS = 5000;
+
   private final Loop loop;
   private final Hogs hogs = new Hogs();
   private final Throttle forHogs;
   private final Throttle forOthers;
+  private volatile long hogAtMs = Long.MIN_VALUE / 2;
 
   /** For work that never leaves its throttle. */
   public HogsFirst(Loop loop, Throttle.Limits limits, LongSupplier backlogMs) {
     this.loop = loop;
-    forHogs = new Throttle(loop, limits, backlogMs);
-    forOthers = new Throttle(loop, limits, backlogMs, Leeway.LONG_MS);
+    forOthers = new Throttle(loop, limits, backlogMs, new Leeway(Leeway.LONG_MS, this::hasAHog));
+    forHogs =
+        new Throttle(
+            loop,
+            limits,
+            () -> Math.max(backlogMs.getAsLong(), forOthers.isHoldingAny() ? Leeway.LONG_MS : 0));
   }
 
   /** As {@link Throttle#enter}. */
   public CompletableFuture<Boolean> enter(String sender) {
-    return (hogs.note(sender, loop.monotonicMs()) ? forHogs : forOthers).enter(sender);
+    long nowMs = loop.monotonicMs();
+    if (!hogs.note(sender, nowMs)) {
+      return forOthers.enter(sender);
+    }
+    hogAtMs = nowMs;
+    return forHogs.enter(sender);
+  }
+
+  private boolean hasAHog() {
+    return loop.monotonicMs() - hogAtMs < HOG_LASTS_MS;
   }
 }

@@ -2,6 +2,8 @@ package latchkey.runtime;
 
 import static latchkey.runtime.Capacity.moved;
 
+import java.util.function.BooleanSupplier;
+
 /**
  * Says whether a backlog is still short enough to let everything in, whatever the {@link Capacity}
  * is taken to be. For one thread at a time.
@@ -25,11 +27,20 @@ final class Leeway {
 
   private static final double REFUSALS_OVER_MS = 5000;
 
+  /** A new server has no usual rate, by which to know a flood. */
+  private static final long NEW_FOR_MS = 15_000;
+
   private final long wholeMs;
+  private final BooleanSupplier besideAHog;
+  private long ageMs;
   private double refusedPerS;
   private long refused;
 
-  Leeway(long wholeMs) {
+  /**
+   * @param besideAHog whether another throttle has a hog, which it will shut out first
+   */
+  Leeway(long wholeMs, BooleanSupplier besideAHog) {
+    this.besideAHog = besideAHog;
     this.wholeMs = wholeMs;
   }
 
@@ -40,13 +51,16 @@ final class Leeway {
   void step(long elapsedMs) {
     refusedPerS = moved(refusedPerS, refused * 1000.0 / elapsedMs, elapsedMs / REFUSALS_OVER_MS);
     refused = 0;
+    ageMs += Math.min(elapsedMs, 1000);
   }
 
   /**
    * @param backlogGain how many milliseconds the backlog gains in each one
+   * @param isUsual whether the demand is no sudden flood, which leaves no time to wait and see
    */
-  boolean covers(long backlogMs, double backlogGain, double demandPerS) {
+  boolean covers(long backlogMs, double backlogGain, double demandPerS, boolean isUsual) {
     double leftMs = wholeMs * (1 - refusedPerS / (1 + demandPerS) / GONE_AT_SHARE);
-    return backlogMs + Math.min(backlogGain, 1) * FORESIGHT_MS < leftMs;
+    return (isUsual || ageMs < NEW_FOR_MS || besideAHog.getAsBoolean())
+        && backlogMs + Math.min(backlogGain, 1) * FORESIGHT_MS < leftMs;
   }
 }

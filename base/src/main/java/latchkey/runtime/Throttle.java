@@ -64,13 +64,13 @@ public final class Throttle {
 
   /** {@code backlogMs} says how late the older work is, as a {@link Backlog} does. */
   public Throttle(Loop loop, Limits limits, LongSupplier backlogMs) {
-    this(loop, limits, backlogMs, Leeway.SHORT_MS);
+    this(loop, limits, backlogMs, new Leeway(Leeway.SHORT_MS, () -> false));
   }
 
-  Throttle(Loop loop, Limits limits, LongSupplier backlogMs, long leewayMs) {
+  Throttle(Loop loop, Limits limits, LongSupplier backlogMs, Leeway leeway) {
     this.loop = loop;
     this.limits = limits;
-    leeway = new Leeway(leewayMs);
+    this.leeway = leeway;
     allowance = new Allowance(backlogMs, leeway, limits.leastPerS(), loop.monotonicMs());
   }
 
@@ -102,6 +102,10 @@ public final class Throttle {
       pushedOut.complete(false);
     }
     return turn;
+  }
+
+  synchronized boolean isHoldingAny() {
+    return !queue.isEmpty();
   }
 
   /** Work that entered has ended. */

@@ -34,6 +34,10 @@ final class UsualRate {
   /** The least room that there is taken to be. */
   double roomPerS(double demandPerS, double confidence) {
     boolean mayBeAStall = confidence < STALL_CONFIDENCE || promptForMs >= GONE_AFTER_MS;
-    return mayBeAStall && demandPerS <= MOST_DEMAND_TIMES * perS ? perS : 0;
+    return mayBeAStall && isNear(demandPerS) ? perS : 0;
+  }
+
+  boolean isNear(double demandPerS) {
+    return demandPerS <= MOST_DEMAND_TIMES * perS;
   }
 }

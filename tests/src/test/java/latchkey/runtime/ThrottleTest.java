@@ -52,7 +52,7 @@ class ThrottleTest {
   @ParameterizedTest
   @CsvSource({"0, 300", "0, 600", "10000, 300", "10000, 600"})
   void aBacklogWithinTheLeewayRefusesNothingHoweverLongItStands(int promptForMs, long lateMs) {
-    var throttle = new Throttle(loop, MintGate.LIMITS, () -> backlogMs, Leeway.LONG_MS);
+    var throttle = new Throttle(loop, MintGate.LIMITS, () -> backlogMs, longLeeway());
     offer(throttle, promptForMs);
 
     var turns = new ArrayList<CompletableFuture<Boolean>>();
@@ -85,7 +85,7 @@ class ThrottleTest {
   @ParameterizedTest
   @CsvSource({"1000, 1000", "1200, 1900", "2500, 500"})
   void aHandOversBacklogCostsSteadyDemandNoRefusal(int forMs, long lateMs) {
-    var throttle = new Throttle(loop, MintGate.LIMITS, () -> backlogMs, Leeway.LONG_MS);
+    var throttle = new Throttle(loop, MintGate.LIMITS, () -> backlogMs, longLeeway());
     offer(throttle, 15_000);
 
     backlogMs = lateMs;
@@ -100,7 +100,7 @@ class ThrottleTest {
   @ParameterizedTest
   @CsvSource({"3000, 1000", "8000, 1000", "8000, 3000", "15000, 700"})
   void theUsualRateIsLetInAsSoonAsALongStallIsOver(int forMs, long lateMs) {
-    var throttle = new Throttle(loop, MintGate.LIMITS, () -> backlogMs, Leeway.LONG_MS);
+    var throttle = new Throttle(loop, MintGate.LIMITS, () -> backlogMs, longLeeway());
     offer(throttle, 15_000);
     backlogMs = lateMs;
     offer(throttle, forMs);
@@ -191,6 +191,10 @@ class ThrottleTest {
     }
 
     assertThat(served).hasSize(851).doesNotContain(-1).isSorted();
+  }
+
+  private static Leeway longLeeway() {
+    return new Leeway(Leeway.LONG_MS, () -> false);
   }
 
   /** One each millisecond. */
