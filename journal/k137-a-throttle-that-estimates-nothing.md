@@ -24,7 +24,8 @@ The table gives the slowest command in ms. An uneven CPU changes its speed betwe
 | 0.5.0 | 381 | 487 | 1,347 | 782 | 787 | 301, 683 |
 | A share, as first written | 950 | 1,964 | 3,132 | 2,309 | 2,309 | 0, 0 |
 | A share, at its best | 764 | 808 | 1,285 | 1,711 | 2,382 | 0, 0 |
-| **A leeway before the estimate** | 865 | 786 | 1,435 | 1,124 | 1,688 | 0, 0 |
+| A leeway before the estimate | 865 | 786 | 1,435 | 1,124 | 1,688 | 0, 0 |
+| **That, but for a sudden flood** | 865 | 531 | 1,347 | 1,124 | 787 | 0, 0 |
 
 A law with no estimate must stand at a long backlog to refuse much, and the CPU's unevenness then multiplies that. Our first guess was that the burst of waiting mints made it ring. Letting them in gradually changed little.
 
@@ -34,7 +35,22 @@ The estimate stays, and acts only in an overload. `Leeway` lets everything in un
 That replaced four exceptions: `Takeover`, the lenience, borrowing at a hog's cost, and the slow start.
 
 - **The leeway ends at three times the estimate.** With no such end, the uneven fivefold flood took 2,005 ms. With two times it took 845, but a new server's first estimate is a third of what it admits, so it would be refused at once.
-- **A hog has a throttle of its own**, with a leeway of 400 ms. The backlog then stays under everybody else's, at every server, so no server needs to be told of the hog. Two earlier designs [failed at this](one-job-sends-half.md). With one job sending half of 1.7 capacities, the others were refused 0 times against 82, and with short sessions 0 against 831.
+- **A hog has a throttle of its own**, with a leeway of 400 ms. The backlog then stays under everybody else's, at every server, so no server needs to be told of the hog. Two earlier designs [failed at this](one-job-sends-half.md). With one job sending half of 1.7 capacities, the others were refused 0 times against 82, and with short sessions 738 against 831. A hog also gets nothing while anybody else waits.
+- **Handshakes and password checks have the short leeway too.** With the long one, `bench/overload.json` failed: one server nearly stood still for 2.5 s at the second flood, and 26 owed denials were late. That handshakes took its CPU is a guess.
+
+## The first version failed the veto
+
+We ran a shortened `bench/overload.json` at scale 0.7 on a quiet machine, alternating the builds. It has 55 s of the first flood and 20 s of the second. Each build ran nine times, three at once on eight CPUs each.
+
+| Build | Runs with a command over 2 s | Runs with mints that timed out | A command's p99 from its send, ms |
+|---|--:|--:|---|
+| 28db36a8, the old law | 0 | 1 | 303 to 414 |
+| 8052ae57, the first leeway | **1** (334 commands) | 1 | 436 to 676 |
+
+The model's 1,688 had warned of that. A late command can be a late denial, so this could not stay. The leeway now needs a demand within three times the usual rate, a server under 15 s old, or a hog to shut out first.
+So `Takeover`'s test for a flood is back, in a smaller form.
+
+`bench/one-job.json` ran six times with each build at scale 0.8. The old law refused 918 to 1,862 of the others' 4,500 sessions, and the first leeway 0 to 1,803. The others alone asked for 204 a second, and the servers carried 203 to 259.
 
 ## What it costs
 

@@ -217,6 +217,9 @@ public enum Feature {
   /** A step names the state of the shard that began it, so no two shards' clocks are compared. */
   STEPS_WITHOUT_CLOCKS(6),
 
+  /** A lock does not hit a later sign-in in a view that has yet to reach that sign-in. */
+  LOCKS_OUTLIVED_BY_SIGN_INS(6),
+
   /** A drain's sender answers for the shells of a step until that is done. */
   READS_AT_THE_SENDER(6),
 

@@ -194,7 +194,7 @@ public final class NameRules {
 
   /** An edit that ends a device's logins leaves a mark too, which kills its unspent tokens. */
   private Fate fateByMarks(Minted token) {
-    if (marks.revocationOf(token) == null) {
+    if (view.marksFor(token.signIn()).revocationOf(token) == null) {
       return marks.hasLoggedOut(token.signIn()) ? Fate.ENDED : Fate.LIVE;
     }
     Retirement device = retirements.ofDevice(token.device());

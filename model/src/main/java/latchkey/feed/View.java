@@ -242,11 +242,24 @@ public record View(
    * Why this token may not be minted or redeemed: a mark, or the lack of a role. Null if it may.
    */
   public @Nullable Refusal against(Minted token, Occasion occasion) {
-    Refusal refusal = marks.against(token);
+    Refusal refusal = marksFor(token.signIn()).against(token);
     return refusal != null ? refusal : lackOfRole(token, occasion);
   }
 
-  /** The same for a token that no mark hits. */
+  /**
+   * Nobody signs in under a lock. So a sign-in that this view has yet to reach shows that the
+   * earlier locks on its principal were lifted, which a catch-up learns later than the locks.
+   */
+  Marks marksFor(SignIn signIn) {
+    return signIn.epoch() > index
+            && Eras.of(signIn.epoch()) == Eras.of(index)
+            && !isOfAnotherHistory(signIn)
+            && Feature.LOCKS_OUTLIVED_BY_SIGN_INS.isOnAt(level)
+        ? marks.withoutLocksBefore(Subject.principal(signIn.principal()), signIn.epoch())
+        : marks;
+  }
+
+  /** The same as {@link #against} for a token that no mark hits. */
   public @Nullable Refusal lackOfRole(Minted token, Occasion occasion) {
     int privilege = estate.privilege(token.signIn().principal(), token.device(), occasion);
     return privilege == Policy.NO_ROLE ? Refusal.NO_ROLE : null;

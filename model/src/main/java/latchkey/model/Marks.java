@@ -339,6 +339,17 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
     return standing != null && standing.revokedAt() == FOR_GOOD;
   }
 
+  /** For judging alone. What those locks revoked stays revoked, and a later lock stands. */
+  public Marks withoutLocksBefore(Subject subject, long index) {
+    long lockedAt = lockOn(subject);
+    if (lockedAt == 0 || lockedAt >= index) {
+      return this;
+    }
+    var table = standings.edit();
+    table.put(subject.id(), new Standing(subject.id(), revokedAt(subject), 0));
+    return new Marks(horizon, table.done(), credentials);
+  }
+
   /** Moves the horizon up, and drops the marks that it makes needless. */
   public Marks withHorizon(long later) {
     if (later <= horizon) {

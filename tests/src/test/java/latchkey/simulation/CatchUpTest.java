@@ -26,7 +26,6 @@ import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
-import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** A region that is behind denies no good command (P10, P11). */
@@ -66,10 +65,9 @@ class CatchUpTest {
   }
 
   /** The view passes through the lock on its way to the unlock. */
-  @KnownIssue
-  @Test
-  void aLockThatCameAndWentInTheCutEndsNoLaterShell() {
-    var world = World.threeRegions(1);
+  @InWorlds
+  void aLockThatCameAndWentInTheCutEndsNoLaterShell(long seed) {
+    var world = World.threeRegions(seed);
     Client west = world.region(WEST);
     Client east = world.region(EAST);
     world.cutOff(WEST);
@@ -83,6 +81,22 @@ class CatchUpTest {
 
     assertThat(outcomesOf(world, 1000, 10, () -> shell.runAt(west.server(), "show version")))
         .containsOnly(PERMITTED);
+  }
+
+  @InWorlds
+  void butASecondLockDoes(long seed) {
+    var world = World.threeRegions(seed);
+    Client west = world.region(WEST);
+    Client east = world.region(EAST);
+    Subject subject = Subject.principal(MONITOR);
+    world.cutOff(WEST);
+    assertThat(east.unlock(subject, east.lock(subject))).isEqualTo(SAVED);
+    Shell shell = west.logIn(east.signIn(MONITOR), SWITCH);
+    east.lock(subject);
+    world.heal();
+    world.runFor(ofSeconds(10));
+
+    assertThat(west.run(shell, "show version")).isEqualTo(Outcome.LOCKED);
   }
 
   /** The leader dies just after its own region has heard of a change that the others lack. */
