@@ -56,7 +56,6 @@ final class MarkWindow {
 
   void heard(String region, Uptake uptake) {
     regions.put(region, new Heard(uptake, loop.monotonicMs()));
-    sent.removeIf(batch -> connected().stream().allMatch(it -> it.served() >= batch.index));
     room.recheck();
   }
 
@@ -87,6 +86,7 @@ final class MarkWindow {
   }
 
   private CompletableFuture<Decision> send(int marks, Supplier<CompletableFuture<Decision>> save) {
+    sent.removeIf(old -> connected().stream().allMatch(it -> it.served() >= old.index));
     var batch = new Batch(marks);
     sent.add(batch);
     sentAtMs = loop.monotonicMs();
