@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import latchkey.consensus.Replica;
 import latchkey.feed.Mirror;
 import latchkey.feed.Page;
+import latchkey.runtime.Loop;
 
 /**
  * The changes that others have brought to a member of the witness while it fetched none itself: a
@@ -17,13 +18,28 @@ import latchkey.feed.Page;
 final class HandedPages {
   private static final int MOST_KEPT = 4096;
 
+  private static final long TICK_MS = 250;
+
+  /** Longer than an idle log's ticks, and shorter than the silence after which pages are sent. */
+  private static final long STILL_MS = 500;
+
+  private static final long WAKING_MS = 3000;
+
+  private final Loop loop;
   private final Replica<StoreCommand> replica;
+  private final StoreState state;
   private final Mirror mirror;
   private final List<Page> kept = new ArrayList<>();
+  private long ranAtMs;
+  private long wokeAtMs = Long.MIN_VALUE / 2;
 
-  HandedPages(Replica<StoreCommand> replica, Mirror mirror) {
+  HandedPages(Loop loop, Replica<StoreCommand> replica, StoreState state) {
+    this.loop = loop;
     this.replica = replica;
-    this.mirror = mirror;
+    this.state = state;
+    mirror = state.mirror;
+    ranAtMs = loop.monotonicMs();
+    loop.every(TICK_MS, this::noteRunning);
   }
 
   static boolean isNewTo(Mirror mirror, Page page) {
@@ -42,11 +58,25 @@ final class HandedPages {
             .toArray(CompletableFuture<?>[]::new));
   }
 
+  /**
+   * A witness that has been running is silent because it is cut off, so these are not due. It then
+   * takes no notices, whose moved devices would wait for their edits until the heal (P7).
+   */
   void keep(List<Page> pages) {
+    noteRunning();
+    boolean mayBeDue =
+        loop.monotonicMs() - wokeAtMs < WAKING_MS
+            || replica.nowMs() - state.outages.lastEntryMs() > STILL_MS;
     if (kept.size() < MOST_KEPT) {
-      kept.addAll(pages);
+      pages.stream().filter(it -> mayBeDue || it instanceof Page.Deltas).forEach(kept::add);
     }
     progressed();
+  }
+
+  private void noteRunning() {
+    long nowMs = loop.monotonicMs();
+    wokeAtMs = nowMs - ranAtMs > STILL_MS ? nowMs : wokeAtMs;
+    ranAtMs = nowMs;
   }
 
   /** A lease in a cut waits for the log, and so for these. */

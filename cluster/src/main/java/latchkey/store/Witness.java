@@ -74,7 +74,7 @@ final class Witness {
     this.state = state;
     publisher = Publisher.of(state.mirror, loop);
     news = new Gate(loop);
-    handed = new HandedPages(replica, state.mirror);
+    handed = new HandedPages(loop, replica, state);
     locksChangedAtMs = loop.monotonicMs();
     rounds =
         new Rounds(

@@ -428,6 +428,29 @@ class MarksAheadTest {
     assertStillBehind();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noticesThatComeUnaskedBindOnlyARegionThatStoodStill(boolean stoodStill) {
+    Shell shell = west.logIn(MONITOR, ROUTER);
+    world.directory().get(WEST.number()).kill();
+    world.runFor(ofSeconds(5));
+    if (stoodStill) {
+      world.nodes(WEST).forEach(it -> it.process().pause());
+    } else {
+      WEST.others().forEach(far -> world.network().cut(WEST.number(), far.number()));
+    }
+    world.runFor(ofSeconds(5));
+    ImagesTest.saveABulkyEdit(world, EAST, 0);
+    assertThat(east.apply(new Edit.RemoveDevice(ROUTER.name()))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(3));
+
+    world.cutOff(WEST);
+    world.nodes(WEST).forEach(it -> it.process().resume());
+    world.runFor(ofSeconds(10));
+
+    assertThat(shell.run(COMMAND)).isEqualTo(stoodStill ? Outcome.NO_STORE : PERMITTED);
+  }
+
   private static Device strictDeviceOn(Platform platform) {
     return new Device(
         "strict",
