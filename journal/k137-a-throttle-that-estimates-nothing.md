@@ -52,6 +52,13 @@ So `Takeover`'s test for a flood is back, in a smaller form.
 
 `bench/one-job.json` ran six times with each build at scale 0.8. The old law refused 918 to 1,862 of the others' 4,500 sessions, and the first leeway 0 to 1,803. The others alone asked for 204 a second, and the servers carried 203 to 259.
 
+## A hog that was none
+
+`retransmit-storm` then refused 2,008 mints (5ad27caa, seed 90911), about 150 a second and nearly all at the restarted server, which had few clients. The busiest job sends about that many, an eighth of its region's.
+We infer that it was over a third of that server's, and so a hog. Only a server's own backlog now counts more for a hog. Telling every server its region's demand would be exact, and is not built.
+
+In that run the other server's backlog reached 735 ms, so a slower machine would refuse mints under any of these laws.
+
 ## What it costs
 
 A first flood makes commands about 0.9 s late in the model, where it was 0.5. After that they wait as before. With sessions of half a minute, the rate needs 90 s to settle after a twofold flood begins, and needed 30.

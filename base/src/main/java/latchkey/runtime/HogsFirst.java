@@ -18,15 +18,21 @@ public final class HogsFirst {
   private final Throttle forOthers;
   private volatile long hogAtMs = Long.MIN_VALUE / 2;
 
-  /** For work that never leaves its throttle. */
-  public HogsFirst(Loop loop, Throttle.Limits limits, LongSupplier backlogMs) {
+  /**
+   * For work that never leaves its throttle.
+   *
+   * @param ownMs the part of the backlog that is this process's. Only that counts more for a hog,
+   *     since an ordinary job can be most of what a little used server sees
+   */
+  public HogsFirst(Loop loop, Throttle.Limits limits, LongSupplier backlogMs, LongSupplier ownMs) {
     this.loop = loop;
     forOthers = new Throttle(loop, limits, backlogMs, new Leeway(Leeway.LONG_MS, this::hasAHog));
-    forHogs =
-        new Throttle(
-            loop,
-            limits,
-            () -> Math.max(backlogMs.getAsLong(), forOthers.isHoldingAny() ? Leeway.LONG_MS : 0));
+    LongSupplier hogsBacklogMs =
+        () ->
+            Math.max(
+                Math.max(backlogMs.getAsLong(), forOthers.isHoldingAny() ? Leeway.LONG_MS : 0),
+                Math.min(ownMs.getAsLong() * Leeway.LONG_MS / Leeway.SHORT_MS, Leeway.LONG_MS));
+    forHogs = new Throttle(loop, limits, hogsBacklogMs, new Leeway(Leeway.LONG_MS, () -> false));
   }
 
   /** As {@link Throttle#enter}. */

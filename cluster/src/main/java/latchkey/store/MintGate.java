@@ -51,7 +51,7 @@ public final class MintGate {
     this.loop = loop;
     this.region = region;
     this.regionBacklogMs = regionBacklogMs;
-    fromOtherRegions = new HogsFirst(loop, FROM_OTHER_REGIONS, regionBacklogMs);
+    fromOtherRegions = new HogsFirst(loop, FROM_OTHER_REGIONS, regionBacklogMs, this::backlogMs);
   }
 
   /** A region's own servers hear how late it is, and have already held back their mints. */

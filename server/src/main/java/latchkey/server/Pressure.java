@@ -63,7 +63,7 @@ public final class Pressure {
 
   /** For mints, of which one job may send most. */
   HogsFirst mintThrottle(Throttle.Limits limits) {
-    return new HogsFirst(loop, limits, this::regionalMs);
+    return new HogsFirst(loop, limits, this::regionalMs, this::ownMs);
   }
 
   private long regionalMs() {

@@ -3,11 +3,14 @@ package latchkey.runtime;
 import static latchkey.runtime.LoadModel.CAPACITY_PER_S;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleUnaryOperator;
 import latchkey.runtime.LoadModel.Second;
 import latchkey.runtime.LoadModel.Sessions;
+import latchkey.store.MintGate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -137,6 +140,21 @@ class ControlLoopTest {
     var seconds = model.run(50, during(0, 10, 0.01, 1.7), _ -> 1);
 
     assertThat(seconds).allMatch(second -> second.othersRefused == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "500, false"})
+  void aServersOnlyClientIsAHogOnlyIfThatServerIsLate(long ownMs, boolean allGetIn) {
+    var loop = new LoadModel(SEED, Sessions.USUAL);
+    var throttle =
+        new HogsFirst(
+            loop, MintGate.LIMITS, () -> Math.min(500, loop.monotonicMs() / 20), () -> ownMs);
+    var turns = new ArrayList<CompletableFuture<Boolean>>();
+    loop.every(5, () -> turns.add(throttle.enter("job")));
+
+    loop.run(30, _ -> 0, _ -> 1);
+
+    assertThat(turns.stream().allMatch(turn -> turn.getNow(true))).isEqualTo(allGetIn);
   }
 
   private static DoubleUnaryOperator during(int fromS, int untilS, double then, double otherwise) {

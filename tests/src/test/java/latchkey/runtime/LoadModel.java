@@ -80,8 +80,8 @@ final class LoadModel implements Loop {
     Arrays.setAll(serverOf, _ -> random.nextInt(2));
     throttles =
         List.of(
-            new HogsFirst(this, MintGate.LIMITS, () -> backlog.ms(nowMs)),
-            new HogsFirst(this, MintGate.LIMITS, () -> polledBacklogMs));
+            new HogsFirst(this, MintGate.LIMITS, () -> backlog.ms(nowMs), () -> backlog.ms(nowMs)),
+            new HogsFirst(this, MintGate.LIMITS, () -> polledBacklogMs, () -> polledBacklogMs));
     every(
         POLL_MS,
         () -> {
