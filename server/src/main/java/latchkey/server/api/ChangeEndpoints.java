@@ -73,7 +73,7 @@ final class ChangeEndpoints implements AutoCloseable {
   private final RemovedHolders removedHolders;
 
   ChangeEndpoints(Broker broker, ClusterSearch audit) {
-    removedHolders = new RemovedHolders(search -> audit.search(search, Set.of()));
+    removedHolders = new RemovedHolders(audit::search);
     edits = new EstateEdits(broker, changeWorker);
     this.broker = broker;
   }

@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import latchkey.audit.ClusterSearch;
 import latchkey.audit.Key;
 import latchkey.audit.Place;
@@ -33,10 +33,10 @@ final class RemovedHolders {
 
   private static final int PAGE_RECORDS = 1000;
 
-  private final Function<Search, CompletableFuture<ClusterSearch.Answer>> log;
+  private final BiFunction<Search, Set<String>, CompletableFuture<ClusterSearch.Answer>> log;
   private final Map<Marks.Lock, List<String>> known = new ConcurrentHashMap<>();
 
-  RemovedHolders(Function<Search, CompletableFuture<ClusterSearch.Answer>> log) {
+  RemovedHolders(BiFunction<Search, Set<String>, CompletableFuture<ClusterSearch.Answer>> log) {
     this.log = log;
   }
 
@@ -44,18 +44,14 @@ final class RemovedHolders {
     List<Marks.Lock> locks = view.marks().locks().filter(it -> lacksItsHolder(it, view)).toList();
     known.keySet().retainAll(Set.copyOf(locks));
     var holders = new ArrayList<FormerNames.Holder>();
+    // A member that has kept one search waiting is not asked again.
+    Set<String> silent = ConcurrentHashMap.newKeySet();
     CompletableFuture<?> found = completedFuture(holders);
     for (Marks.Lock lock : locks) {
       String name = lock.subject().principal();
       found =
           found
-              .thenCompose(
-                  _ ->
-                      // A silent region would keep each further search waiting too.
-                      holders.stream().anyMatch(it -> it.key().equals(ANYBODY))
-                              && !known.containsKey(lock)
-                          ? completedFuture(List.<String>of())
-                          : keysOf(lock))
+              .thenCompose(_ -> keysOf(lock, silent))
               .thenAccept(
                   keys -> keys.forEach(it -> holders.add(new FormerNames.Holder(name, it))));
     }
@@ -69,22 +65,25 @@ final class RemovedHolders {
         && view.marks().formerNames().vacatedAt(name) == 0;
   }
 
-  private CompletableFuture<List<String>> keysOf(Marks.Lock lock) {
+  private CompletableFuture<List<String>> keysOf(Marks.Lock lock, Set<String> silent) {
     List<String> keys = known.get(lock);
-    return keys != null ? completedFuture(keys) : read(lock, Place.before(0), Optional.empty());
+    return keys != null
+        ? completedFuture(keys)
+        : read(lock, Place.before(0), Optional.empty(), silent);
   }
 
   /** {@code last} is the record as its newest removal so far found it. */
   private CompletableFuture<List<String>> read(
-      Marks.Lock lock, Place after, Optional<JsonNode> last) {
+      Marks.Lock lock, Place after, Optional<JsonNode> last, Set<String> silent) {
     String name = lock.subject().principal();
     var keys = List.of(new Key(Key.Kind.USER, name), new Key(Key.Kind.EVENT, "edit"));
-    return log.apply(new Search(keys, after, Long.MAX_VALUE, PAGE_RECORDS))
+    return log.apply(new Search(keys, after, Long.MAX_VALUE, PAGE_RECORDS), Set.copyOf(silent))
         .thenCompose(
             answer -> {
+              silent.addAll(answer.silent());
               Optional<JsonNode> removed = lastRemoved(name, answer.found().lines()).or(() -> last);
               if (answer.found().through().isPresent()) {
-                return read(lock, answer.found().through().get(), removed);
+                return read(lock, answer.found().through().get(), removed, silent);
               }
               if (removed.isEmpty()
                   && !answer.unanswered().isEmpty()

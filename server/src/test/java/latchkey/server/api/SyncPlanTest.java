@@ -499,7 +499,7 @@ class SyncPlanTest {
         new SyncRequest("id", false, JOB, issuer, people, null),
         view,
         locked::contains,
-        new RemovedHolders(_ -> CompletableFuture.completedFuture(page)).in(view).join());
+        new RemovedHolders((_, _) -> CompletableFuture.completedFuture(page)).in(view).join());
   }
 
   private void edit(Edit... edits) {
