@@ -70,7 +70,10 @@ public record KeyFolder(Path dir) {
   /** An earlier release writes its renewals over the first. */
   private static boolean renews(Path renewed, X509Certificate first) throws IOException {
     return Authority.isNamedBy(first)
-        && !first.getNotAfter().after(Pem.readCertificate(renewed).getNotAfter());
+        && !first
+            .getNotAfter()
+            .toInstant()
+            .isAfter(Pem.readCertificate(renewed).getNotAfter().toInstant());
   }
 
   /** Only servers have it, so a member's disk and keys together reveal no secret. */
