@@ -21,10 +21,16 @@ The server runs the restore's own replay on a copy of its view, in the mode that
 The directory skips any change that a witness has covered, since only a witness knows that a lock was released again. That is why a server waits a few seconds first.
 It does not count the log's index as heard, because the log may lack a change that a late witness has. Each step is remembered instead, so a second reading undoes no unlock.
 
+## What a tester of this fix found
+
+- An override that lost nothing still locked an engineer who had just enrolled. The disk's last changes are in doubt, and are known again by their requests, which an enrolment and a saved local lock lack. Those now count as kept, unless an earlier change of that stretch was lost.
+- While a region was silent, each further reading denied what an admin had repaired since. A whole change is now remembered as read, even if it denied nothing.
+- A lock with no known outcome came back though it had been released, and a locked author's local lock was saved. Neither is now.
+
 **Cost.** A lock that only the log has is lifted for the first seconds of the new era: 4 s in one run on a lab. A principal or device whose edit only the log has is locked, even if the edit was harmless.
 A restore searches a day further back for marks.
 
-**What is left.** An override below level 6 reads nothing. Nor does any override take a local lock, or a restore one that is over a day old.
+**What is left.** An override below level 6 reads nothing. If a deposed leader's disk survives alone, an enrolment that was the first change to replace its own is missed. Nor does any override take a local lock, or a restore one that is over a day old.
 
 **A wrong guess.** My first script passed for another reason: the lab's relay had held the lock for the cut region's witness.
 

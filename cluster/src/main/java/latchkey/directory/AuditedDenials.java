@@ -11,9 +11,15 @@ import latchkey.model.Prefix;
  * @param origin what its locks stand for. See {@link LockOrigins}
  * @param grants those to be removed
  * @param addresses those of boxes whose records were lost
+ * @param ends nothing more of that change is to be taken, now or at a later reading
  */
 public record AuditedDenials(
-    long index, long origin, List<Mark> marks, List<String> grants, List<Prefix> addresses) {
+    long index,
+    long origin,
+    List<Mark> marks,
+    List<String> grants,
+    List<Prefix> addresses,
+    boolean ends) {
   public AuditedDenials {
     if (!marks.stream().allMatch(mark -> mark.kind().revokes())) {
       throw new IllegalArgumentException("the audit log can only deny");

@@ -158,7 +158,9 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     long[] unsure = tail.chains();
     long basis = view().index() - unsure.length;
     if (view().index() > 0 && Feature.AUDITED_OVERRIDES.isOnAt(level())) {
-      unreadAudit.add(new UnreadAudit.Period(basis, lastSeenAtOrBelow(basis), nowMs));
+      unreadAudit.add(
+          new UnreadAudit.Period(
+              basis, lastSeenAtOrBelow(basis), nowMs, new long[] {view().index()}));
     }
     lastRestore.enterEra(era, basis, view(), unsure, FloorOverride.secondInEra(chosen, nowMs));
     mirror.jumpTo(

@@ -27,8 +27,9 @@ public final class UnreadAudit {
    * @param basis no change up to this index was lost
    * @param sinceMs no later change was saved before this time
    * @param untilMs when the newest override took effect
+   * @param tips the index of the disk that each override went on from
    */
-  public record Period(long basis, long sinceMs, long untilMs) {}
+  public record Period(long basis, long sinceMs, long untilMs, long[] tips) {}
 
   private record Stored(Optional<Period> period, long[] taken) {}
 
@@ -36,7 +37,7 @@ public final class UnreadAudit {
 
   private Optional<Period> period = Optional.empty();
 
-  /** Each denial is taken once, so that a second reading undoes no admin's unlock. */
+  /** Each change and denial is taken once, so that a second reading undoes no admin's repair. */
   private final Set<Long> taken = new TreeSet<>();
 
   Optional<Period> period() {
@@ -45,7 +46,13 @@ public final class UnreadAudit {
 
   void add(Period lost) {
     Period first = period.orElse(lost);
-    period = Optional.of(new Period(first.basis(), first.sinceMs(), lost.untilMs()));
+    period =
+        Optional.of(
+            new Period(
+                first.basis(),
+                first.sinceMs(),
+                lost.untilMs(),
+                LastRestore.both(first.tips(), lost.tips())));
   }
 
   /** Unless an override has come after this time. */
@@ -59,7 +66,7 @@ public final class UnreadAudit {
   /** Gives one line for each removal and mark, in words for an operator. */
   List<String> take(AuditedDenials lost, Mirror mirror, LockOrigins origins) {
     var lines = new ArrayList<String>();
-    if (period.isEmpty()) {
+    if (period.isEmpty() || taken.contains(idOf(lost, ""))) {
       return lines;
     }
     for (String grant : lost.grants()) {
@@ -86,11 +93,18 @@ public final class UnreadAudit {
     if (!lost.addresses().isEmpty() && isNew(lost, lost.addresses().toString())) {
       mirror.step(new Delta.Lost(lost.addresses()));
     }
+    if (lost.ends()) {
+      taken.add(idOf(lost, ""));
+    }
     return lines;
   }
 
+  private static long idOf(AuditedDenials lost, String step) {
+    return Digest.of(lost.index() + " " + step).high();
+  }
+
   private boolean isNew(AuditedDenials lost, String step) {
-    return taken.add(Digest.of(lost.index() + " " + step).high());
+    return taken.add(idOf(lost, step));
   }
 
   FrozenPart freeze() {

@@ -409,6 +409,9 @@ class LateAdminsTest {
     lost.step(new Delta.Marked(List.of(lock)));
 
     assertThat(readInTheLog(lock, lost.index())).containsExactly("lock device:d1");
+    assertThat(readInTheLog(new Mark(Mark.Kind.LOCK, Subject.device("d2"), 0), lost.index()))
+        .as("a second reading")
+        .isEmpty();
     assertThat(handOver(lost.view())).isEmpty();
     long index = state.mirror().view().marks().lockOn(lock.subject());
     state
@@ -425,7 +428,7 @@ class LateAdminsTest {
   }
 
   private List<String> readInTheLog(Mark mark, long index) {
-    var read = new AuditedDenials(index, index, List.of(mark), List.of(), List.of());
+    var read = new AuditedDenials(index, index, List.of(mark), List.of(), List.of(), index != 0);
     return ((LastRestore.Taken) state.apply(new DirectoryCommand.DenyAudited(read))).lines();
   }
 

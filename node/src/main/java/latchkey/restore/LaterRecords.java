@@ -79,7 +79,10 @@ public final class LaterRecords {
     }
     try {
       if (isAboutMarks(record) && record.timeMs() >= sinceMs(record.field("event"))) {
-        unsaved.add(record.place(), JsonMapper.shared().readValue(line, FIELDS));
+        unsaved.add(
+            record.place(),
+            JsonMapper.shared().readValue(line, FIELDS),
+            basis.lacks(number(record.field("index"))));
       }
       if (record.field("event").equals("edit")) {
         if (record.timeMs() >= sinceMs || basis.lacks(number(record.field("basis")) + 1)) {

@@ -8,6 +8,7 @@ import latchkey.directory.AuditedDenials;
 import latchkey.directory.LockOrigins;
 import latchkey.directory.UnreadAudit;
 import latchkey.feed.Delta;
+import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Edit;
@@ -29,17 +30,36 @@ public final class LostDenials implements Mirror.Listener {
     copy.jumpTo(view);
     copy.listen(found);
     var replay = new Replay(copy, new LockOrigins(), planner);
+    long lostAt = 0;
     for (LaterRecords.Change change : records.changes()) {
-      if (change.isFromAnEarlierEra() && change.index() > period.basis()) {
-        replay.make(change);
-        replay.noteLostAddresses();
-        found.endChange(
-            change.index(), change.marks().isEmpty() ? LockOrigins.AN_EDIT : change.index());
+      long index = change.index();
+      if (!change.isFromAnEarlierEra() || index <= period.basis()) {
+        continue;
+      }
+      // The disk's last changes are known by their requests. Any other is as good as those before
+      // it.
+      if (hasARequest(change)) {
+        lostAt = index;
+      } else if (index <= Eras.newestBeside(index, period.tips())
+          && (lostAt == 0 || Eras.of(lostAt) != Eras.of(index))) {
+        continue;
+      }
+      replay.make(change);
+      replay.noteLostAddresses();
+      found.endChange(index, change.marks().isEmpty() ? LockOrigins.AN_EDIT : index);
+      if (change.isWhole()) {
+        found.all.add(new AuditedDenials(index, index, List.of(), List.of(), List.of(), true));
       }
     }
     replay.markInDoubt(records, period.untilMs());
     found.endChange(0, LockOrigins.AN_EDIT);
     return found.all;
+  }
+
+  /** An enrolment has none, nor has the saving of a local lock. */
+  private static boolean hasARequest(LaterRecords.Change change) {
+    return !change.edits().isEmpty()
+        || change.marks().stream().anyMatch(it -> it.containsKey("request_id"));
   }
 
   @Override
@@ -65,13 +85,15 @@ public final class LostDenials implements Mirror.Listener {
     }
     steps.clear();
     if (!grants.isEmpty()) {
-      all.add(new AuditedDenials(index, origin, List.of(), grants, List.of()));
+      all.add(new AuditedDenials(index, origin, List.of(), grants, List.of(), false));
     }
     marks.stream()
         .gather(Gatherers.windowFixed(Mark.MAX_PER_CHANGE))
-        .forEach(some -> all.add(new AuditedDenials(index, origin, some, List.of(), List.of())));
+        .forEach(
+            some -> all.add(new AuditedDenials(index, origin, some, List.of(), List.of(), false)));
     addresses.stream()
         .gather(Gatherers.windowFixed(Mark.MAX_PER_CHANGE))
-        .forEach(some -> all.add(new AuditedDenials(index, origin, List.of(), List.of(), some)));
+        .forEach(
+            some -> all.add(new AuditedDenials(index, origin, List.of(), List.of(), some, false)));
   }
 }

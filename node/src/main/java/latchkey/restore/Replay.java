@@ -82,7 +82,8 @@ public final class Replay {
                   || mirror.view().marks().settledAt(number) != 0) {
                 return;
               }
-              if (hadTheRight(record, subject)) {
+              if (hadTheRight(record, subject)
+                  && mirror.view().marks().lockOn(Subject.principal(authorOf(record))) == 0) {
                 marks.add(new Mark(Mark.Kind.LOCK, subject, number));
                 notes.add(
                     subject.id()
@@ -117,11 +118,15 @@ public final class Replay {
 
   /** The directory would have judged the author only after the record was written. */
   private boolean hadTheRight(Map<String, String> record, Subject subject) {
-    String author = field(record, "sign_in").replaceFirst(".*:", "");
+    String author = authorOf(record);
     View view = mirror.view();
     return view.estate().accounts().get(author) != null
         && (Authority.of(view.estate(), author).meets(Need.REVOKE)
             || (subject.kind().isCredential() && subject.principal().equals(author)));
+  }
+
+  private static String authorOf(Map<String, String> record) {
+    return field(record, "sign_in").replaceFirst(".*:", "");
   }
 
   void noteLostAddresses() {

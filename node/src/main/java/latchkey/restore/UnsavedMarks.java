@@ -26,13 +26,22 @@ final class UnsavedMarks {
   private final Set<String> savedRequests = new HashSet<>();
   private final Set<Long> settledLocks = new HashSet<>();
 
-  /** Takes a {@code mark}, a {@code change} of marks or a {@code local_lock}. */
-  void add(Place place, Map<String, String> record) {
+  /** A state that has an unlock also has whatever became of an earlier mark on its subject. */
+  private final Map<String, Long> unlockedAtMs = new HashMap<>();
+
+  /**
+   * Takes a {@code mark}, a {@code change} of marks or a {@code local_lock}, and whether the
+   * restored state lacks its index.
+   */
+  void add(Place place, Map<String, String> record, boolean isLost) {
     long localLock = number(field(record, "local_lock"));
     String request = LaterRecords.requestOf(record);
     if (record.containsKey("index")) {
       savedRequests.add(request);
       settledLocks.add(localLock);
+      if (field(record, "kind").equals("unlock") && !isLost) {
+        unlockedAtMs.merge(field(record, "subject"), place.timeMs(), Math::max);
+      }
     } else if (localLock != 0) {
       localLocks.putIfAbsent(localLock, record);
     } else {
@@ -54,6 +63,10 @@ final class UnsavedMarks {
         });
     return marks.entrySet().stream()
         .filter(it -> sinceMs <= it.getKey().timeMs() && it.getKey().timeMs() < untilMs)
+        .filter(
+            it ->
+                it.getKey().timeMs()
+                    >= unlockedAtMs.getOrDefault(field(it.getValue(), "subject"), 0L))
         .map(Map.Entry::getValue)
         .filter(it -> it.containsKey("subject"))
         .toList();

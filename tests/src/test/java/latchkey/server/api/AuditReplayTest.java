@@ -408,10 +408,63 @@ class AuditReplayTest {
   }
 
   private List<AuditedDenials> lostSince(long basis) {
+    return lostSince(basis, 0);
+  }
+
+  private List<AuditedDenials> lostSince(long basis, int tail) {
     var records = new LaterRecords(new Basis(restored.view()), 0);
     lines.forEach(records::add);
     var planner = new RecordedEdits(Sample.KEYRING, LAYOUT, "stand-in");
-    return LostDenials.in(records, new UnreadAudit.Period(basis, 0, 0), restored.view(), planner);
+    return LostDenials.in(
+        records,
+        new UnreadAudit.Period(basis, 0, 0, new long[] {basis + tail}),
+        restored.view(),
+        planner);
+  }
+
+  @Test
+  void anEnrolmentAtTheEndOfTheDiskIsLostOnlyIfAnEarlierChangeWas() {
+    long basis = lost.index();
+    record("enrol", "outcome", "ok", "user", "alice", "index", "" + (basis + 2));
+    beginAnEra();
+    assertThat(lostSince(basis, 2)).isEmpty();
+
+    record(
+        "mark",
+        "kind",
+        "lock",
+        "subject",
+        "device:core-1",
+        "request_id",
+        "r",
+        "index",
+        "" + (basis + 1));
+
+    assertThat(lostSince(basis, 2))
+        .flatMap(AuditedDenials::marks)
+        .map(Mark::subject)
+        .contains(ALICE);
+  }
+
+  @Test
+  void aLockInDoubtThatWasReleasedStaysSoAndALockedAuthorsLocalLockIsNotSaved() {
+    String admin = addAnAdmin();
+    ask(ALICE, admin, "unanswered");
+    record("mark", "kind", "unlock", "subject", ALICE.id(), "index", "2");
+    lines.add(lines.removeLast().replace("09:14", "09:15"));
+    record(
+        "local_lock",
+        "subject",
+        "device:core-1",
+        "sign_in",
+        admin,
+        "local_lock",
+        "" + (SURVIVING + 1));
+    record("mark", "kind", "lock", "subject", "principal:boss", "index", "9");
+
+    replay();
+
+    assertThat(locked()).containsExactly(Subject.principal("boss"));
   }
 
   @Test
