@@ -21,8 +21,10 @@ import latchkey.runtime.Loop;
  * it on the loop.
  */
 final class Arrears {
-  /** About ten single marks. */
-  private static final int BYTES_AT_A_TIME = 512;
+  /** About ten single marks. Steps then double, since each may wait long for a starved loop. */
+  private static final int FIRST_STEP_BYTES = 512;
+
+  private static final int LONGEST_STEP_BYTES = 8 << 10;
 
   /** Fewer are not worth a wait. */
   private static final int LEAST_DELTAS = 16;
@@ -39,6 +41,7 @@ final class Arrears {
   private Loop.Timer next = () -> {};
   private boolean hasBegun;
   private long bytes;
+  private int stepBytes;
 
   /** Later deltas were saved while the region was connected, so their time is 2 s (P6). */
   private long healedAt;
@@ -66,6 +69,7 @@ final class Arrears {
       taken = new CompletableFuture<>();
       hasBegun = false;
       bytes = 0;
+      stepBytes = FIRST_STEP_BYTES;
       healedAt = Long.MAX_VALUE;
       next = loop.schedule(random.nextLong(spareMs), this::takeSome);
     }
@@ -101,9 +105,10 @@ final class Arrears {
       List<byte[]> all = page.deltas();
       int from = (int) (Math.min(index, page.reach()) - page.after());
       int to = from;
-      for (int size = 0; to < all.size() && size < BYTES_AT_A_TIME; to++) {
+      for (int size = 0; to < all.size() && size < stepBytes; to++) {
         size += all.get(to).length;
       }
+      stepBytes = Math.min(2 * stepBytes, LONGEST_STEP_BYTES);
       if (to < all.size()) {
         pages.addFirst(
             new Page.Deltas(page.after() + to, List.copyOf(all.subList(to, all.size()))));
