@@ -18,6 +18,7 @@ import latchkey.model.Estate;
 import latchkey.model.Layout;
 import latchkey.model.Lineage;
 import latchkey.model.Lineages;
+import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.runtime.Gate;
 import latchkey.runtime.Loop;
@@ -105,6 +106,25 @@ final class HandOvers implements Settlements.Paths {
     }
     long leftMs = begunAtMs.getOrDefault(heirOf(device), nowMs) + PATIENCE_MS - nowMs;
     return finished.await(() -> !isDue(device), leftMs);
+  }
+
+  /**
+   * The commit of login names drops the lines of every former record, so it must not come while an
+   * heir has yet to fetch them.
+   */
+  CompletableFuture<?> requireNoneDue() {
+    return finished
+        .await(
+            () -> estate().lineages().byName().values().noneMatch(it -> isDue(it.place().name())),
+            PATIENCE_MS)
+        .thenAccept(
+            none -> {
+              if (!none) {
+                throw new Refused(
+                    Refusal.CONFLICT,
+                    "The shells of renamed or moved devices are still being handed over. Upgrade once that has finished.");
+              }
+            });
   }
 
   @Override

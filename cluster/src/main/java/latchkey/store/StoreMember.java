@@ -318,6 +318,14 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
                 list.query().toDisconnect()
                     || (!state.transfers.isDue() && !state.drains.isDueAt(list.markIndex())),
             CATCH_UP_MS)
+        .thenCompose(
+            _ -> {
+              CompletableFuture<?> handedOver =
+                  list.query().equals(LoginQuery.BARS)
+                      ? handOvers.requireNoneDue()
+                      : completedFuture(null);
+              return handedOver;
+            })
         .thenCompose(_ -> replica.barrier())
         .thenApply(_ -> state.page(list));
   }

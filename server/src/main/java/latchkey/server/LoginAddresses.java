@@ -5,6 +5,8 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import latchkey.model.Estate;
 import latchkey.model.Occasion;
+import latchkey.model.Prefix;
+import latchkey.model.Refused;
 import latchkey.model.Rights;
 import org.jspecify.annotations.Nullable;
 
@@ -15,14 +17,21 @@ import org.jspecify.annotations.Nullable;
  * @param from those addresses. Empty if the device names the address, or the shard does not say
  */
 record LoginAddresses(List<String> from, Estate estate, Asker asker, long timeMs) {
-  /** A shell that names none of the addresses may be from any, so it gets what all of them give. */
+  /**
+   * A shell that names none of the addresses may be from any, or be an ended login's from the one
+   * that it names. So it gets what all of those give.
+   */
   @Nullable Rights rights() {
     if (isNamed()) {
       return rightsAt(asker.remoteAddress());
     }
-    return Stream.concat(from.stream(), Stream.of(""))
+    List<String> possible =
+        Stream.concat(
+                from.stream(), Stream.of(asker.remoteAddress()).filter(LoginAddresses::isAnAddress))
+            .toList();
+    return Stream.concat(possible.stream(), Stream.of(""))
         .flatMap(address -> Stream.ofNullable(rightsAt(address)))
-        .filter(least -> from.stream().allMatch(it -> includes(rightsAt(it), least)))
+        .filter(least -> possible.stream().allMatch(it -> includes(rightsAt(it), least)))
         .findFirst()
         .orElse(null);
   }
@@ -34,6 +43,14 @@ record LoginAddresses(List<String> from, Estate estate, Asker asker, long timeMs
 
   private boolean isNamed() {
     return from.isEmpty() || from.contains(asker.remoteAddress());
+  }
+
+  private static boolean isAnAddress(String named) {
+    try {
+      return Prefix.parse(named).isHost();
+    } catch (Refused _) {
+      return false;
+    }
   }
 
   private static boolean includes(@Nullable Rights more, Rights fewer) {

@@ -20,6 +20,7 @@ import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.tacacs.Caller;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +68,19 @@ class FromAddressesTest {
     Shell outside = logIn(BACKUP, "203.0.113.9");
 
     assertThat(other.run(outside, "/bin/ls")).isEqualTo(Outcome.RULE);
+  }
+
+  @Test
+  void oneThatNamesAnAddressWithNoLiveLoginGetsNoMoreThanThatGives() {
+    Shell inside = logIn(BACKUP, "192.0.2.5");
+
+    assertThat(runNaming("203.0.113.9", inside)).isEqualTo(Outcome.RULE);
+    assertThat(runNaming("sonic-1", inside)).isEqualTo(Outcome.PERMITTED);
+    assertThat(runNaming("192.0.2.5", logIn(BOB, "203.0.113.9"))).isEqualTo(Outcome.RULE);
+  }
+
+  private Outcome runNaming(String address, Shell shell) {
+    return shell.runAt(west.server(), "/bin/ls", new Caller(shell.name(), "ssh", address)).await();
   }
 
   private Shell logIn(String user, String address) {

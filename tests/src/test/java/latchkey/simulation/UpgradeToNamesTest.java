@@ -19,11 +19,14 @@ import java.util.stream.IntStream;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Mark;
+import latchkey.model.Platform;
+import latchkey.model.Prefix;
 import latchkey.model.Settings;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.simulation.machine.Scheduler;
 import latchkey.simulation.world.Change;
+import latchkey.simulation.world.Listing;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
@@ -31,6 +34,7 @@ import latchkey.wire.Feature;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change that comes at any moment of the upgrade, in which shards are asked for their bars. */
 class UpgradeToNamesTest {
@@ -87,6 +91,31 @@ class UpgradeToNamesTest {
     assertThat(view.retirements().era().isOpen()).isFalse();
   }
 
+  /** The commit drops a former record's lines, so its heir must have fetched them. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void aJunosShellStaysListedThroughAMoveOfManyDevicesAndTheCommit(int level) {
+    World world = at(level);
+    List<Device> boxes =
+        IntStream.range(100, 400)
+            .mapToObj(at -> Population.device("box-" + at, Prefix.ofIpv4(at), WEST, Platform.JUNOS))
+            .toList();
+    world.region(WEST).apply(boxes.stream().map(Edit.PutDevice::new).toArray(Edit[]::new));
+    Shell shell = world.region(WEST).logIn(BACKUP, boxes.getLast());
+    List<Edit> moves =
+        boxes.stream()
+            .<Edit>map(
+                it ->
+                    new Edit.PutDevice(
+                        Population.device(it.name(), it.prefix(), EAST, it.platform())))
+            .toList();
+
+    race(world, world.history().edits(moves), -400);
+
+    assertThat(Listing.tokensOf(BACKUP, world.region(EAST).server()))
+        .contains(shell.mint().attempt().value().id());
+  }
+
   @Test
   void aServerThatHasYetToLearnTheLevelMakesNoRevocationOfALogout() {
     World world = World.threeRegions(1);
@@ -122,8 +151,12 @@ class UpgradeToNamesTest {
   }
 
   private static World counting() {
+    return at(Feature.LOGIN_NAMES.level() - 1);
+  }
+
+  private static World at(int level) {
     var world = new World(new Scheduler(1), Settings.parse(Map.of()), new Tally());
-    world.foundAt(Feature.LOGIN_NAMES.level() - 1);
+    world.foundAt(level);
     world.boot();
     world.runFor(ofSeconds(10));
     return world;

@@ -9,6 +9,7 @@ import latchkey.model.LineKind;
 import latchkey.model.Platform;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Login;
+import latchkey.simulation.world.Outcome;
 
 /** What kind of name a login was typed under, and whether that name was current. */
 final class Names {
@@ -94,10 +95,16 @@ final class Names {
             .filter(other -> Lines.mayShare(other, login, login.mint().device()))
             .flatMap(other -> other.shells.stream())
             .flatMap(shell -> Stream.concat(shell.commands.stream(), shell.execs.stream()))
-            .filter(asked -> !asked.outcome().isYes() && asked.sentMs() <= login.decidedMs())
+            .filter(asked -> asked.sentMs() <= login.decidedMs())
+            .filter(
+                asked -> asked.outcome() == Outcome.REVOKED || asked.outcome() == Outcome.BARRED)
             .anyMatch(
                 asked ->
                     history.closes.stream()
+                        .filter(
+                            it ->
+                                it.owner().principal().equals(login.principal())
+                                    || login.box().names().contains(it.owner().device()))
                         .anyMatch(it -> it.isSaved() && it.index() <= judge.views(asked).to()));
   }
 

@@ -128,12 +128,17 @@ public final class Shell {
   }
 
   public Attempt<Authorization> runAt(Server server, String command) {
+    return runAt(
+        server, command, login.box().isLinux() ? new Caller(name(), "UNK", "UNK") : login.caller());
+  }
+
+  public Attempt<Authorization> runAt(Server server, String command, Caller named) {
     InetAddress source = login.box().nextSource();
     commands.add(
         server.ask(
             login.box(),
             source,
-            login.box().isLinux() ? new Caller(name(), "UNK", "UNK") : login.caller(),
+            named,
             (broker, asker) -> broker.authorizer().command(asker, command),
             Shell::outcomeOf));
     return commands.getLast().from(source);
