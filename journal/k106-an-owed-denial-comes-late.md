@@ -31,10 +31,16 @@ Model testers of the core and of recorded runs found them. A paused, bursty or s
 - **Denying every undated command after 0.1 s** was not built. Three devices in ten hold a connection, so each long pause would deny good commands. They get up to 0.5 s.
 - **Holding the device threads back until the lease has come** was not needed: 900 queued commands in each of eight pauses had no denial.
 
+## A plain name, again
+
+Until the shard answers, a revoked shell before a second stop looks the same as a new login on its port with no second stop. Where no design avoids both, we deny.
+So after a lone stop of a second or more, the shard has until the server has run for 70 ms. Its own region's shard needs less, which spares the common case of the denial above.
+
+`revocation-woken-server-denies-after-three-seconds` now exits 0, and `PausedServerTest.soItDoesUnderAPlainName` was expected to fail and passes. The price is the tester's case: a new login on another region's device is denied in those 70 ms.
+
 ## What is left
 
-The first check of that script still fails for its IOS shells, which have plain names. The server cannot tell the revoked shell from a new login on its port until the shard answers.
-Still to try: send a doubted read without waiting for the lease, and warm that path up.
+`faults/revocation-server-in-bursts-denies-too-late.py` gives a server 1% of a CPU. With stops of a second, 23 and 36 of 60 denials were late, before and after this change.
 
 `revocation-starved-server-is-silent-to-a-revoked-shell` still fails. With 2% of a CPU, 78 and 13 of 480 denials were in time, on a busy machine with 32 CPUs in sight.
 We read each thread's time in the second run. The compiler had 62 ms, the loop 26, and each device thread about 10. So had each idle thread, since the lab starves a process with signals, which wake them all.
