@@ -39,7 +39,8 @@ So the two histories do differ, by their execs. With no accounting, a logout aft
 The second pass left plain use broken. With no accounting, the first run's later logout ended the second run's shell (`denial-ios-logout-ends-the-next-runs-shell`, found by a model tester of that fix).
 
 A shard now counts execs, and a login whose exec has come has the port. It asks for them only if the principal had another unspent token for the device at the login, since no other token can ever share the port. Other execs cost what they did. A counted one costs a read and a log entry, and passes from the cache after 1.2 s if the shard is silent.
-The second pass's rule is gone. It took any exec for the newest login's once the older one had logged out.
+We first dropped the second pass's rule, that a login which had logged out before the newest one owes no exec. A model tester of this fix then had the next run's exec refused, after a run that hung up early or whose exec another server answered from an older cached yes. The rule is back, under the guards below.
+If such a run logs out only after the next one's login, and the box sends no accounting, that shell still ends. One exec for two logins is also what a late copy looks like.
 
 | Option | Verdict |
 |---|---|

@@ -512,11 +512,38 @@ class LoginRightsTest {
   }
 
   @Test
+  void aRunThatLoggedOutWithNoExecTakesNoneOfTheNextRuns() {
+    Session second = shard.mint("alice", router);
+    Session first = shard.logIn("alice", router);
+    shard.logOut(first.signIn);
+    second.redeem(first.line);
+    assertThat(second.command()).contains(NO_LOGIN);
+
+    second.account(EXEC, Long.toString(second.serial));
+
+    assertThat(second.command()).isEmpty();
+  }
+
+  @Test
   void noExecIsCountedOfALoginThatNoOtherTokenCanFollow() {
     shard.mint("alice", nexus);
     shard.mint("bob", router);
     Session alone = shard.logIn("alice", router);
 
     assertThat(shard.state.lines().summary(alone.line, shard.nowMs).counted()).isZero();
+  }
+
+  /** One exec for two logins is also what a late copy looks like. */
+  @KnownIssue
+  @Test
+  void aLogoutSparesTheNextRunThoughItsOwnExecWasNeverCounted() {
+    Session second = shard.mint("alice", router);
+    Session first = shard.logIn("alice", router);
+    second.redeem(first.line);
+    second.account(EXEC, Long.toString(second.serial));
+
+    shard.logOut(first.signIn);
+
+    assertThat(second.command()).isEmpty();
   }
 }

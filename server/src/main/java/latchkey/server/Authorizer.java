@@ -144,14 +144,22 @@ public final class Authorizer {
     return completedFuture(audited(asker, command, byRules(rights, command)));
   }
 
-  /** A denial that needs no shard, or null. A server may have no time to ask one. */
+  /**
+   * A denial that needs no shard, or null. A server may have no time to ask one. But a shard must
+   * hear of a shell that a close has missed.
+   */
   private @Nullable Refusal knownAgainst(Asker asker, @Nullable String command) {
     Line line = asker.line();
     Refusal last = cache.lastMarkOn(line);
     if (last != null && DeadLines.isFinal(line, last, core.view())) {
       return last;
     }
-    Rights rights = command != null && core.lease.standing().serves() ? mostRightsOn(asker) : null;
+    Rights rights =
+        command != null
+                && core.lease.standing().serves()
+                && !core.view().names().isBackAfterAClose(line)
+            ? mostRightsOn(asker)
+            : null;
     return rights != null && byRules(rights, command) instanceof Authorization.Deny(Refusal rule)
         ? rule
         : null;

@@ -3,6 +3,7 @@ package latchkey.store.logins;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import latchkey.model.Minted;
 import latchkey.model.RadiusSession;
@@ -27,25 +28,32 @@ final class Accounting {
       return log;
     }
     LineLog heard = log.with(log.rows(), log.sessions().hearing(record));
-    if (record.kind() == SessionRecord.Kind.EXEC) {
-      return opened(heard, record.task());
-    }
     return record.kind() == SessionRecord.Kind.START
         ? started(heard, record, stranger)
         : stopped(heard, record);
   }
 
-  /** An exec is taken for that of the oldest login which may still have owed one. */
-  private static LineLog opened(LineLog log, String newest) {
+  /**
+   * An exec is taken for that of the oldest login which may still have owed one. One that had
+   * logged out before the newest came owes none.
+   */
+  static LineLog opened(LineLog log, SessionRecord exec, ToLongFunction<Row> loggedOutAt) {
     List<Row> rows = log.rows();
-    int last = Lists.indexOf(rows, row -> row.hasTheToken(newest));
-    for (int at = 0; last != Lists.NOWHERE && at <= last; at++) {
+    int last = Lists.indexOf(rows, row -> row.hasTheToken(exec.task()));
+    if (last == Lists.NOWHERE || log.sessions().hasHeard(exec)) {
+      return log;
+    }
+    for (int at = 0; at <= last; at++) {
       Row row = rows.get(at);
-      if (row.exec() == Row.Exec.AWAITED && (row.unstarted() > 0 || at == last)) {
-        return log.with(Lists.replacing(rows, at, row.withExec(Row.Exec.CAME)), log.sessions());
+      long endedAt = loggedOutAt.applyAsLong(row);
+      boolean owesOne =
+          row.unstarted() > 0 && (endedAt == 0 || endedAt > rows.get(last).terms().index());
+      if (row.exec() == Row.Exec.AWAITED && (owesOne || at == last)) {
+        rows = Lists.replacing(rows, at, row.withExec(Row.Exec.CAME));
+        break;
       }
     }
-    return log;
+    return log.with(rows, log.sessions().hearing(exec));
   }
 
   static LineLog answered(LineLog log, String token) {

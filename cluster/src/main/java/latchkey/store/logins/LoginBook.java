@@ -16,6 +16,7 @@ import latchkey.model.Estate;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Lineage;
+import latchkey.model.Marks;
 import latchkey.model.Minted;
 import latchkey.model.Prefix;
 import latchkey.store.tables.Lists;
@@ -159,6 +160,14 @@ public final class LoginBook {
   public boolean account(SessionRecord record, long nowMs) {
     LineLog log = logOf(record.line(), judge(nowMs));
     if (log.rows().isEmpty() && !mayHaveLoggedIn(record.line().user())) {
+      return false;
+    }
+    if (record.kind() == SessionRecord.Kind.EXEC) {
+      Marks marks = mirror.view().marks();
+      keep(
+          Accounting.opened(
+              log, record, row -> marks.loggedOutAt(row.tokenOn(log.line()).signIn())),
+          nowMs);
       return false;
     }
     if (record.kind() == SessionRecord.Kind.ANSWERED) {
