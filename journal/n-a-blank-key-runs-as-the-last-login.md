@@ -21,3 +21,7 @@ The pipe is kept full of lines. Opening it anew for each reader would race the l
 `test_a_blank_key_is_not_taken_for_none`, `PythonClientIT`, and `SshIT.asItsOwnProxyCommandItHasTheJobsKeyAndFailsAtAQuestion`.
 
 **A second tester** left the key blank in YAML's way, as `latchkey_key:`. Ansible takes a null for no value, so a read-only job's play configured a router as the signed-in operator. The plugins now turn it into a blank key. `AnsibleIT.aRefusalSaysWhyAndNoTokenIsSentTwice` has the case.
+
+That tester also passed a jump host as the last login, because the `ProxyCommand` that the collection recommends never saw `latchkey_key`. The plugins now put the key, the servers and the authority in the environment of what they start.
+A pipe would keep the key out of there, but a `ProxyCommand` that uses the Python client reads none, and would again be the last login. The cost is that a `SendEnv` which matches `LATCHKEY_KEY` now sends a key from a vault too, as it always did one from the environment.
+`latchkey ssh` had the same gap for `--server` and `--ca`, so its `ProxyCommand` took the job's key to the last login's servers. It now hands those on. The tests are `AnsibleIT.aProxyCommandWouldMintWithThePlaysKeyAndServers` and the case of `SshIT` above.

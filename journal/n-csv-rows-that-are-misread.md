@@ -22,3 +22,7 @@ A file whose editor trims trailing separators is refused, with the line and what
 ## Tests
 
 Five in `EstateFilesTest`, from `aRowWhoseCellsMayHaveShiftedIsRefused` on.
+
+## The wrong columns were called skipped
+
+A second model tester saw `site` called skipped though `--place` had taken the region from it, and a heading in Cyrillic not named at all. The report went by a heading's ASCII letters, and by the list of fields. It now gives headings as typed, and counts `site` as read beside any `--place`. `EstateFilesTest` has both.

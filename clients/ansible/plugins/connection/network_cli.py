@@ -57,4 +57,5 @@ class Connection(Minting, network_cli.Connection):
         ssh.set_option("look_for_keys", False)
         # Ansible 2.14 takes the name from here instead.
         ssh._play_context.remote_user = minted.user
-        return connect()
+        with self._lending_the_key():
+            return connect()

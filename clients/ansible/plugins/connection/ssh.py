@@ -96,7 +96,11 @@ class Connection(Minting, ssh.Connection):
 
     def _bare_run(self, cmd: list[bytes], *args: Any, **kwargs: Any) -> Any:
         """Each start of ssh, scp or sftp comes through here, and so does each retry."""
-        with self._holding_shared_connection() as is_logged_in, self._holding_password_pipe():
+        with (
+            self._holding_shared_connection() as is_logged_in,
+            self._holding_password_pipe(),
+            self._lending_the_key(),
+        ):
             if is_logged_in and not self._got_no_session:
                 shared = _with_options(list(_speaking_up(cmd)), *_NO_LOGIN)
                 return self._run_shared(shared, *args, **kwargs)

@@ -1,8 +1,10 @@
 """What both connection plugins share."""
 
 import hashlib
+import os
 import re
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -111,6 +113,20 @@ class Minting(ConnectionBase):
 
     def _device(self) -> str:
         return self.get_option("latchkey_device") or self.get_option("latchkey_inventory_name")
+
+    @contextmanager
+    def _lending_the_key(self) -> Iterator[None]:
+        """A ProxyCommand that mints reads the environment, and must act as the same job."""
+        before = dict(os.environ)
+        for name in "servers", "ca", "key":
+            if value := self.get_option(f"latchkey_{name}"):
+                text = ",".join(value) if isinstance(value, list) else value
+                os.environ[f"LATCHKEY_{name.upper()}"] = text
+        try:
+            yield
+        finally:
+            os.environ.clear()
+            os.environ.update(before)
 
     def _mint(self) -> latchkey.Token:
         servers, ca, key = (self.get_option(f"latchkey_{it}") for it in ("servers", "ca", "key"))

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import latchkey.client.HttpsTransport;
@@ -32,6 +33,11 @@ final class ClusterOptions {
 
   Optional<LabFile> lab() {
     return Optional.ofNullable(labDir).map(dir -> LabFile.read(LabFile.in(dir)));
+  }
+
+  /** See {@link ServerOptions#asVariables}. */
+  Map<String, String> serversAsVariables() {
+    return where.asVariables();
   }
 
   /** The job key that the caller gave, if any. */

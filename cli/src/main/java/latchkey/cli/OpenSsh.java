@@ -36,7 +36,7 @@ final class OpenSsh {
   private static final int FAILED = 255;
 
   /** How {@code latchkey ssh} is run for a jump host. With no job's key, that is empty. */
-  record Jump(List<String> options, String key) {
+  record Jump(List<String> options, Map<String, String> variables, String key) {
     @Override
     public String toString() {
       return "Jump" + options;
@@ -60,6 +60,8 @@ final class OpenSsh {
     Path askpass = folder.script("askpass", askpassScript());
     ProcessBuilder command = command(arguments, askpass, folder.latchkeySsh(jump.options()));
     command.environment().put("LATCHKEY_SSH_BATCH", isBatch ? "yes" : "");
+    // A ProxyCommand has its own options, and would take the key to the last login's servers.
+    command.environment().putAll(jump.variables());
     if (!jump.key().isEmpty()) {
       Path keyPipe = folder.pipe("key");
       command.environment().put(KeyOption.PIPE_VARIABLE, keyPipe.toString());

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,18 @@ final class ServerOptions {
 
   Connection connect(@Nullable String key) throws IOException {
     return new Connection(servers(Optional.empty()), ca(Optional.empty()), key);
+  }
+
+  /** The variables that tell another run what these options told this one. */
+  Map<String, String> asVariables() {
+    var variables = new HashMap<String, String>();
+    if (servers != null) {
+      variables.put("LATCHKEY_SERVERS", String.join(",", servers));
+    }
+    if (ca != null) {
+      variables.put("LATCHKEY_CA", ca.toAbsolutePath().toString());
+    }
+    return variables;
   }
 
   /** With these servers and this authority, unless the options name others. */

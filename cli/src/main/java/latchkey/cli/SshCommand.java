@@ -112,7 +112,7 @@ final class SshCommand extends OpenSshCommand {
   private OpenSsh.Jump jump() throws IOException {
     var options = new ArrayList<>(clusterOptionsButTheKey());
     options.add(AS_JUMP_HOST);
-    return new OpenSsh.Jump(options, cluster.key().orElse(""));
+    return new OpenSsh.Jump(options, cluster.serversAsVariables(), cluster.key().orElse(""));
   }
 
   /** Where an option is given twice, ssh takes the first. */

@@ -119,6 +119,21 @@ class AnsibleIT {
   }
 
   @Test
+  void aProxyCommandWouldMintWithThePlaysKeyAndServers() throws Exception {
+    startHosts(1);
+    Path ssh = Sshd.script(home.resolve("notes-its-job"), "env >~/environment; exec ssh \"$@\"");
+    String inVariables =
+        " -e \"latchkey_key=$LATCHKEY_KEY latchkey_servers=$LATCHKEY_SERVERS ansible_ssh_executable=%s\"";
+
+    station.succeed(
+        "env -u LATCHKEY_KEY -u LATCHKEY_SERVERS " + EXAMPLE + inVariables.formatted(ssh));
+
+    assertThat(home.resolve("environment"))
+        .content()
+        .contains("LATCHKEY_KEY=" + station.job().key(), "LATCHKEY_SERVERS=https://127.0.0.1");
+  }
+
+  @Test
   void withNoSharedConnectionEachSshHasItsOwnToken() throws Exception {
     startHosts(1);
 

@@ -198,6 +198,10 @@ class SshIT {
       station.succeed(SSH + "switch show clock");
       assertThat(bastion.passwords()).hasSize(1);
 
+      String byOptions = "--server $LATCHKEY_SERVERS --ca $LATCHKEY_CA switch show clock";
+      station.succeed("env -u LATCHKEY_SERVERS -u LATCHKEY_CA " + SSH + byOptions);
+      assertThat(bastion.passwords()).hasSize(2);
+
       Files.delete(home.resolve(".ssh/known_hosts"));
       assertThat(run(SSH + "switch show clock").output()).contains("needs a terminal");
     }

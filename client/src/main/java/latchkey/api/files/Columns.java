@@ -42,6 +42,7 @@ final class Columns {
   private static final List<String> EXPORTED_ONLY = List.of("role", "site", "status", "tags");
   private static final List<String> GROUPED_BY = List.of("role", "site");
 
+  private final List<String> headings;
   private final List<String> names;
   private final EstateFiles estate;
   private final ObjectNode emptyRow;
@@ -53,7 +54,8 @@ final class Columns {
   private final Map<String, String> slugs = new HashMap<>();
   private final Map<String, Optional<String>> platforms = new HashMap<>();
 
-  private Columns(List<String> names, EstateFiles estate) {
+  private Columns(List<String> headings, List<String> names, EstateFiles estate) {
+    this.headings = headings;
     this.names = names;
     this.estate = estate;
     exported = !names.contains("address");
@@ -65,7 +67,7 @@ final class Columns {
     List<String> names = row.stream().map(Columns::squeezed).toList();
     boolean hasAddress =
         names.contains("address") || !Collections.disjoint(names, INTERFACE_ADDRESSES);
-    return names.contains("name") && hasAddress ? new Columns(names, estate) : null;
+    return names.contains("name") && hasAddress ? new Columns(row, names, estate) : null;
   }
 
   int count() {
@@ -76,7 +78,7 @@ final class Columns {
   boolean mayEndTooSoon(List<String> row) {
     String last = names.getLast();
     boolean isRead =
-        OwnHeader.isAField(last)
+        isOfOurOwn(last)
             || (exported && (INTERFACE_ADDRESSES.contains(last) || EXPORTED_ONLY.contains(last)));
     return row.size() == count()
         && isRead
@@ -94,7 +96,14 @@ final class Columns {
 
   /** An export has many that mean nothing here, so those go unsaid. */
   List<String> unread() {
-    return exported ? List.of() : OwnHeader.unknownIn(names);
+    return exported
+        ? List.of()
+        : headings.stream().filter(it -> !it.isEmpty() && !isOfOurOwn(squeezed(it))).toList();
+  }
+
+  /** Whether a table in our own format has this column read. A site can give a row its region. */
+  private boolean isOfOurOwn(String name) {
+    return OwnHeader.isAField(name) || (name.equals("site") && !estate.how.regions().isEmpty());
   }
 
   /** Empty for a row that is skipped. */

@@ -25,7 +25,7 @@ final class OwnHeader {
 
   private OwnHeader() {}
 
-  static List<String> unknownIn(List<String> names) {
+  private static List<String> unknownIn(List<String> names) {
     return names.stream().filter(name -> !name.isEmpty() && !isAField(name)).toList();
   }
 

@@ -91,6 +91,17 @@ class EstateFilesTest {
   void anyOtherColumnThatIsNotReadIsNamed() throws IOException {
     assertThat(read("a.csv", CSV.replace("groups", "teams").getBytes(UTF_8)).skips())
         .containsExactly("Skipped the column 'teams', which is no field.");
+    assertThat(read("a.csv", CSV.replace("groups", "группы").getBytes(UTF_8)).skips())
+        .containsExactly("Skipped the column 'группы', which is no field.");
+  }
+
+  @Test
+  void aSiteThatGivesTheRegionIsNotCalledSkipped() throws IOException {
+    String bySite = CSV.replace("region", "site").replace("west", "Hall A");
+    how = new Import(Map.of("Hall A", "west"), Map.of(), List::of, Set.of(), _ -> {});
+
+    assertThat(request("a.csv", bySite).devices()).containsExactly(merging(R1));
+    assertThat(read("a.csv", bySite.getBytes(UTF_8)).skips()).isEmpty();
   }
 
   @Test
