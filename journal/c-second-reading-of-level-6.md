@@ -19,3 +19,32 @@ Three model readers, who wrote none of the fixes, read the changed tests and eac
 
 A19, A28, A30 and A31 hold as narrowed. K104 holds only if the region's machines are off, and a frozen memory image only for a server that asks nobody.
 A23, A29, A32, B24, K147's cut sender, the rest of K128, and K125's FortiOS case are choices, and so open bugs.
+
+## A third reading
+
+A model fixer that wrote none of these read what the first readers had left.
+
+| Change | Verdict |
+|---|---|
+| `LocalLockIT` | As strict. It still wants exactly four saved marks, and now an `asked` record too |
+| `ApiIT` | As strict. It wants exactly `ended`, a change of the API that the changelog gives with its upgrade step |
+| `RightsAndReadsIT`, `Callers` | One case more. Only the console's new path skips the check against `openapi.yaml`, and its rights are still checked |
+| `every_ending.py` | Looser in two places, and now narrowed. The report could doubt a key's id, or a RADIUS token's whose shell was open. Now it may doubt only that token, once its box has ended the session. Any number of rows with no token passed at a stand-in's home. Now one may, and none after a close |
+| `RaftModel.take` | Narrowed. Only a heartbeat is answered before the sync, and by a message, which can be late or lost |
+| `StandInsTest` | It cannot be as it was. Within a round trip a cut and a heal look alike, so a mint that is refused in 100 ms is also refused just after a heal. The 100 ms now hold for each mint beyond the 256 that may wait, and 1,100 ms for those |
+| `ControlLoopTest` | Looser, as [a recorded cost](k137-a-throttle-that-estimates-nothing.md). A flood has 30 s more to settle, and a first one may take 1,000 ms where it had 500. P14's 2 s are unchanged, and the cold server and the heavy job are held to more |
+| `ThrottleTest` | A new sender may wait 60 ms. Otherwise stricter |
+
+Our first `StandInsTest` wanted the second of two mints refused at once. That pinned a bug, since the second of two mints after a heal was then refused untried. It broke the build when that was fixed.
+
+| Promise | Verdict |
+|---|---|
+| Records decide no command | Weaker. On a contested IOS port a record can lift the denial that a logout brings. 0.5.0 permitted that shell always, and no revocation is concerned |
+| A sync changes nothing for an entry with no id | Changed, and forced. The entry may be the engineer's with its id hidden, or a successor's under a leaver's name. It is now denied, and before it stopped every revocation by the sync |
+| P11, after a pause | The words are the same, but the rule that they link to gives a good command 0.1 s where it gave 0.7 s. That is weaker, and a known issue |
+| P7 | Weaker. A cut region that knows it lacks overdue marks now refuses. That is the denial which P6 demands |
+| P10, and the assumption on clocks | Stronger |
+
+[Another name for one person](k132-another-name-for-the-same-person.md) cannot be told from a colleague's, but the product chooses the permit. [A step's unspent tokens](k147-a-cut-sender-keeps-its-shells.md) are forced only while a token must outlive a drain. Both stay known issues.
+
+`excuses.md` lacked two excuses for stand-ins, and still named one for a revoked shell's permit that no checker has.
