@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import latchkey.model.LoginName;
 import latchkey.server.Asker;
 import latchkey.server.Logins;
 import latchkey.store.Redemption;
@@ -70,9 +71,10 @@ public final class Login {
     return name().equals(inTheUsualSpelling(mint.attempt().value().user()));
   }
 
-  /** Whether it has the standing name, as that was at its mint. */
+  /** As that was at its mint. While a notice retires it, a mint gives a sign-in name for it. */
   public boolean hasTheStandingName() {
     return !mint.isStoodIn()
+        && !LoginName.parse(name()).isOfASignIn()
         && name().equals(inTheUsualSpelling(mint.attempt().value().standingUser()));
   }
 
