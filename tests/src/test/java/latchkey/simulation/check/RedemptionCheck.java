@@ -16,6 +16,7 @@ import latchkey.simulation.world.History;
 import latchkey.simulation.world.Login;
 import latchkey.simulation.world.Outcome;
 import latchkey.store.Redemption;
+import latchkey.wire.Feature;
 
 /** P1, P2, and the reason for each redemption's answer. */
 record RedemptionCheck(
@@ -54,11 +55,15 @@ record RedemptionCheck(
     History.Mint mint = login.mint();
     long byMs = Math.min(copy.endedMs(), judge.world().scheduler().nowMs());
     var outages = new Outages(judge);
+    // Below level 6 an undrain leaves the receipts with the host.
+    boolean leftBehind =
+        !Feature.RECEIPTS_THAT_FOLLOW.isOnAt(judge.world().firstLevel())
+            && login.firstSentMs() < copy.sentMs();
     boolean gone =
         byMs >= forgottenFromMs(login)
             || outages.mayDoubt(login, byMs)
             || outages.mayLose(login, byMs);
-    return gone
+    return (gone || leftBehind)
         && (judge.homes().of(mint.holder(), since).size() > 1
             || (judge.homes().anyDrainBy(since.to()) && outages.hasDoubted(login, byMs)));
   }
