@@ -23,6 +23,9 @@ This also covers servers that restart, since it needs none.
 **Cost.** 27 more connections, with a greeting every 2 s. In a true cut up to 32 KiB for each wait in the sender, and share the link at the heal.
 Eight cases of `LostDirectoryTest` failed at first, because those bytes reached the region that was meant to know nothing. Their senders' machines had been destroyed, so the test now loses what they had sent.
 
+**A regression**, found by a model tester of this fix. In a one-way cut the region was sent the notice of a large edit, could not fetch the edit, and denied the device that it moved until the heal. A member now keeps notices only if it has just woken or its log stands still, since otherwise its region is cut off and they are not due. `MarksAheadTest.noticesThatComeUnaskedBindOnlyARegionThatStoodStill` has both sides.
+After a true stall such a device is still denied until the heal. Its edit was due, and may have ended its shells.
+
 ## It lags
 
 **How it showed.** A revocation waited behind a flood of marks on a thin link. The region denied for want of a lease, was cut off, and permitted again.
@@ -31,12 +34,15 @@ Eight cases of `LostDirectoryTest` failed at first, because those bytes reached 
 
 **Fix.** A witness that a majority has answered for 2 s since it first heard of an index, and for 10 s since a heal, commits that index (`Debts`). In a cut it gives no lease until it has it. One that is cut off sooner serves as before.
 
-**Cost.** Such a region refuses everybody until the heal. It had stopped serving before the cut, and notices and the [pace of bulk marks](k140-bulk-marks-follow-the-servers.md) leave only a link that cannot carry the marks themselves.
+**Cost.** Such a region refuses everybody until the heal. It had stopped serving before the cut, and notices and the [pace of bulk marks](k140-bulk-marks-follow-the-servers.md) leave only a link that cannot carry the marks or notices themselves.
+A model tester showed that price with an edit that revoked nothing: a new group for 20,000 devices, on a link of 0.5 Mbit/s, and a cut 3.5 s later. We kept the fix, since the old fault was a permit.
+A round could name the newest index that takes something away, which would spare that case.
 A filter of the marked subjects in each round's answer would refuse fewer. It was not built: every decision would have to consult it, and a flood, which is the case that is left, mostly fills it.
 
-**Test.** `LeaseEndsTest.aCutExcusesNoMarkThatWasOverdueBeforeIt`.
+**Test.** `LeaseEndsTest.aCutExcusesNoMarkThatWasOverdueBeforeIt`. On a lab with a thin link, f72c6623 permitted the shell in the cut, and c51e0f0a did not.
 
 ## What is left
 
 - The members are dead, not paused, and each server that fetched the marks restarts before they are back. A server could keep what it fetched on its disk. `LeaseEndsTest` has this as a known issue.
-- More than 32 KiB of marks are saved while all of a region stands still.
+- A mark comes behind over 32 KiB of marks or notices, while all of a region stands still. The same tester showed that with one change of 3,000 devices' groups. `LeaseEndsTest` has it too.
+  A larger allowance would take seconds of a thin link at each heal. Telling the region only the index would make it refuse everybody for a harmless edit.

@@ -34,7 +34,7 @@ Five servers are a small sample, but the logs agree: about 60 servers had dials 
 | The witness sends a sixteenth with each round | Every server would lag for the whole time, and cold code makes the first piece the dearest |
 | The server is sent everything, and chooses its time | Chosen |
 
-It begins at a random moment that leaves 2.5 s of the cut's lease, and takes ten marks at a time. It goes on polling, which keeps the lease. It begins at once if a request waits for its mirror, or if the deltas are over 128 KiB.
+It begins at a random moment that leaves 2.5 s of the cut's lease, and takes ten marks, then twenty, and so on. It goes on polling, which keeps the lease. It begins at once if a request waits for its mirror, or if the deltas are over 128 KiB.
 P6 would let a mark that is saved after the heal wait too, but the brief's 2 s should hold in a region that is connected again. So such a mark touches the cache at once, and the shard denies. Any other such change ends the wait.
 A mint in that time gives no standing name but its own, since the server's may be retired.
 
@@ -49,6 +49,29 @@ The changes were measured only together.
 | 13 on 4, five sessions a second, no restarts | 48e89191 | Passed. The servers caught up between 0.6 and 4.6 s after the witness |
 
 The first two were short of CPU from their first second, so they are no model of the storm.
+
+## The storm still fails
+
+It ran once more, with the same seed, at 5ad27caa and with nothing beside it.
+
+| | 28db36a8 | 5ad27caa |
+|---|---|---|
+| Good commands denied | 309 | 52, all in the 11 s after the heal |
+| Owed denials missed | 850 | 1,944, all at closed ports |
+| Violations of P7 and P12 | 1,025 and 1,277 | 0 |
+| The last mark, after the heal | 4.5 s | 7.4 s |
+| The last server opened, after the second storm | 77 s or more | 84 s |
+| Lapses of leases while a million marks were written | About 1,560 | About 910 |
+
+The first run's violations of P7 and P12 came with a stall of the disk whose cause we did not find, so we cannot credit their end to the turns.
+
+**The starts are now the fault.** The drill allows 60 s. About 50 servers had not opened by then, and they kept the machine full through the heal.
+A start took 2.6 CPU-seconds from an image, 2.3 from a fresh snapshot, and 4 to 6 from one that was just within the witness's 8 MB of deltas. The turns at the disk leave far fewer fresh snapshots, so they cost the storm about 60 CPU-seconds, and may be why it ended later.
+Alone on four CPUs, a start from an image took 1.85 CPU-seconds at f72c6623 and 1.95 now, as medians of five. A larger first heap changed nothing: we had blamed full collections, and there are none.
+
+One server's catch-up took 5 s, in forty steps that each waited for a starved loop. Its steps now double. That has not been run with 300.
+
+Next to try: an image in place of megabytes of deltas for a starting server, and no yielding by open servers while others start, since those then weigh more.
 
 **Tests.** `CrowdHealTest`, `TlsLinkTest` and `SnapshotsTest`.
 

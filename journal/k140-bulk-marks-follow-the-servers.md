@@ -10,6 +10,7 @@ A server with no lease and a region with no rounds hold nothing back. After 3 s 
 **Test.** `MarkWindowTest`. `faults/denial-marks-in-bulk-cost-the-leases.py` saved its million in 53 s, and all 1,471 commands passed. It passed before this change too, since it has three servers.
 
 **Cost.** A crowd's import is slower, since the machine idles while each answer travels. One request is never split, so 5,000 marks must still fit a lease.
+With 300 servers on 32 CPUs they barely do. The million took about 340 s, not 200, and leases still lapsed about 910 times, not 1,560.
 
 ## A device that gains an address
 

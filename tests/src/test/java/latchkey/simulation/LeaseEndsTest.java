@@ -179,6 +179,22 @@ class LeaseEndsTest {
 
   @KnownIssue
   @Test
+  void marksHoldTooBehindALargeChangeWhileAllStoodStill() {
+    logIn(1);
+    world.runFor(ofSeconds(3));
+    world.nodes(WEST).forEach(it -> it.process().pause());
+    world.runFor(ofSeconds(6));
+    revokeSignIns(4000);
+
+    revokeAndCut();
+
+    assertThat(shell.run(COMMAND)).isNotEqualTo(PERMITTED);
+    world.runFor(ofSeconds(6));
+    assertThat(shell.run(COMMAND)).isNotEqualTo(PERMITTED);
+  }
+
+  @KnownIssue
+  @Test
   void andIfTheMembersWereDownAndTheServersRestart() {
     logIn(1);
     Shell good = world.region(WEST).logIn(MONITOR, ROUTER);
