@@ -100,6 +100,10 @@ final class KafkaSettings {
   }
 
   private static void checkLogin(Map<String, String> settings) {
+    // Kafka reads its tokens with a library that is not shipped.
+    if (settings.getOrDefault(SaslConfigs.SASL_MECHANISM, "").strip().equals("OAUTHBEARER")) {
+      throw new IllegalArgumentException("OAUTHBEARER is not supported. Use SCRAM or PLAIN");
+    }
     String login = settings.get(SaslConfigs.SASL_JAAS_CONFIG);
     if (login == null) {
       return;

@@ -33,6 +33,7 @@ class KafkaSettingsTest {
       textBlock =
           """
           acks=1 | acks must be all
+          sasl.mechanism=OAUTHBEARER | OAUTHBEARER is not supported
           transactional.id=hunter2 | leave out transactional.id
           security.protocl=SSL | 'security.protocl' is not a setting
           hunter2 | one of the names is not a setting
