@@ -230,7 +230,7 @@ class UpstreamIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"ios", "eos"})
+  @ValueSource(strings = {"ios", "eos", "linux"})
   void aTokensShellFromBeforeTheSwitchDoesNotOutlastItsLogout(String platform) throws Exception {
     add(platform, "");
     String signIn = signIn();
@@ -238,6 +238,8 @@ class UpstreamIT {
     apply(device(platform, "old"));
     assertThat(shellOf("colleague").logIn(PASSWORD)).startsWith("PASS");
     assertThat(shellOf("colleague").run("show version")).startsWith("PASS");
+    assertThat(plain.enable(PASSWORD)).as("which takes no line over").startsWith("PASS");
+    old.heard.clear();
 
     String id = client.whoami(signIn).join().signIn();
     var logout = MarkSpec.of("logout", SubjectKind.SIGN_IN, id, null);
@@ -247,6 +249,9 @@ class UpstreamIT {
     assertThat(old.heard).noneMatch(it -> it.contains(job));
     close("--device", router);
     apply(device(platform, "old"));
+    if (platform.equals("linux")) {
+      assertThat(plain.run("")).as("the look-up before a login").startsWith("PASS");
+    }
     assertThat(plain.logIn(PASSWORD)).startsWith("PASS");
     assertThat(plain.run("show version")).startsWith("PASS");
   }

@@ -94,7 +94,7 @@ record UpstreamRelay(TacacsDevice client, Prefix box, UpstreamServers servers) i
       }
       if (reply.is(Status.PASS)) {
         // A lock may have come while the upstream was thinking.
-        return guard().accept(asker).thenCompose(_ -> record(asker, OK).thenApply(_ -> reply));
+        return accepted(asker).thenCompose(_ -> record(asker, OK).thenApply(_ -> reply));
       }
       // After a second prompt for the user, the device and the upstream could mean two people.
       Body refusal =
@@ -102,6 +102,15 @@ record UpstreamRelay(TacacsDevice client, Prefix box, UpstreamServers servers) i
               ? new AuthenticationReply(Status.FAIL, "")
               : reply;
       return record(asker, DENIED).thenApply(_ -> refusal);
+    }
+
+    /** An open shell may ask for these two, so they do not show that its line has changed hands. */
+    private CompletableFuture<?> accepted(Asker asker) {
+      return switch (method) {
+        case "enable" -> guard().admit(asker);
+        case "password" -> guard().admitLogin(asker);
+        case null, default -> guard().accept(asker);
+      };
     }
 
     private Body refused(Asker asker, Throwable failure) {
@@ -122,7 +131,13 @@ record UpstreamRelay(TacacsDevice client, Prefix box, UpstreamServers servers) i
   public CompletableFuture<AuthorizationReply> authorize(
       AuthorizationRequest request, Verbatim masked) {
     Asker asker = client.asker(request.caller());
-    return routed(guard().admit(asker))
+    String command = client.commandIn(request.arguments());
+    // A look-up opens nothing, and comes before the login that would take its line over.
+    boolean isALookUp =
+        command.isEmpty()
+            && client.device.platform().looksUpBeforeLogin()
+            && client.objectionTo(request.arguments(), command) == null;
+    return routed(isALookUp ? guard().admitLogin(asker) : guard().admit(asker))
         .thenCompose(route -> servers.authorize(route, masked))
         .handle(
             (theirs, failure) -> {
