@@ -37,3 +37,16 @@ A shard has only a token's hash. One that names another region may be a stand-in
 
 Two fresh seeds then showed slips of the checker. In plain seed 771940046 it looked for the restart in the device's own region, and the token was a stand-in's.
 In 700020233 of `--draining`, a local lock went to a drain's host and from there after its box. The checker knew each hop, but not one after the other.
+In 700040336, an undrain at level 5 left a receipt with the host, and a resend in a cut went unanswered. That level is frozen, and we had narrowed the excuse too far. It now covers resends in a cluster that began below level 6.
+
+## The sweeps
+
+The goal was 10,000 seeds of `--draining`, and 5,000 each of the others, on one commit. It was not reached: the simulation got one or two CPUs.
+
+| Code | Mode | Seeds | Failed |
+|---|---|---|---|
+| Just before d3b5462e | `--draining` | 600 from 700010000 | None |
+| Just before 7363720c | `--draining` | 400 from 700020000 | [700020113](n-a-step-voids-a-junos-denial.md), 700020233 |
+| The same | Plain | 400 from 700030000 | None |
+| fa95a8ad | `--draining` | From 700040000, stopped after at least 330 | 700040336 |
+| The same | `--moving` | From 700050000, stopped after at least 35 | 700050039: a logout ended a later shell on a port whose device sends no exec. No drain or move had a part in it |
