@@ -1,0 +1,34 @@
+# Nine failures that had no traced cause
+
+A model's audit of the fault tests at 0.5.0 listed nine failures that nobody had traced. None of their logs had been kept. A model fixer went through them. **Four were not tried under the conditions in which they failed**, for lack of CPUs, and have only the suite's passes to show.
+"Not repeated" proves little for a failure that came once. The machine was shared with other labs and builds throughout.
+
+| Failure | What was tried | Result |
+|---|---|---|
+| The retransmit storm denied two good commands | Three full runs by another model fixer, on builds from 28db36a8 to 5ad27caa | **Repeated once, and traced.** Two runs had no denial without an excuse. The other had 16, and the example that we read had waited at a paused server. See [K138](k138-a-woken-server-waits-for-its-own-lease.md). The original's times were not kept, so the same cause is inferred. All three runs failed the drill, the first and the last on refused work |
+| K31's script found 85 of 164 records | One run at 64363f3b beside another lab, after a model tester's three of 0.5.0 on starved CPUs | No loss in any. The tester saw both signs again, and found every acknowledged record on a surviving member. The script counts only compressed copies, and ignores that a search names the region. One step, an earlier search that named none, is unexplained |
+| `denial-paused-server-denies-what-it-held.py` denied one command | Two runs on four CPUs, one of them at 64363f3b | Not repeated. [K136](k136-the-drill-that-denied-two-commands.md) and K138 have since fixed two causes of such a denial |
+| Three of 100 seeds with notices forced on | The trial was made again, as below | The denial as `barred` did not come back in 100 seeds. Five seeds had a failed mint |
+| `UpgradeIT` from 0.1.0 refused three good codes | Two runs of the suite at level 6, on its eight CPUs | Not repeated. [Its cause](codes-refused-at-the-commit.md) has a fix and a unit test, and is still inferred. It needs a quick machine, and we did not check that these runs reached the commit soon enough |
+| `DrillIT` on eight CPUs | Not tried on eight. Two runs of the suite passed on sixteen | No cause. Its load ran 0.96 s late then |
+| The light independent check | Not tried. The full check passed twice on 24 CPUs | No cause |
+| `GrowIT` on four CPUs | Not tried on four. Two runs passed on eight | No cause |
+| `StandInIT` on four CPUs | Not tried on four. Two runs passed on eight | No cause. The change that it failed beside was dropped |
+
+**`DrainIT` and `lost-disks` have not been run ten times in a row.** This fixer's CPUs went to [the sweep](c-a-sweep-of-the-fault-scripts.md).
+
+## A tenth
+
+`DrainIT` failed once at fa95a8ad, on four of its eight CPUs, 92% busy. The checker found no violation, but one redemption took 2,198 ms where the test allows 2,000.
+Only the report was kept, since the drill itself had passed and removed its logs. The report dates mints and commands, but no redemption. Its one slow moment is 39 to 41 s, when a mint took 1,186 ms, and the restarted region took 9.4 s to answer at all.
+So we infer cold processes on too few CPUs. That is not proven.
+
+## Notices forced on
+
+The trial is three patched classes, and was not kept. Every delta gets a notice. Each page for a witness is held for 0.5 s, and for 3.5 s more if the witness has a notice by then. The invariants about being served are left out, since the delay explains those.
+
+Of 98 seeds from 919000000, 15 said that a retired name was honoured. **That was a wrong guess**, and we had already passed it on as a lead. A print in the shard's judge showed the revoked token's sibling as retired, and the permitted shell as another sign-in's.
+While a notice retires the standing name, a mint gives the sign-in name as `standing_user` too. `Login.hasTheStandingName` took it for the standing name. An ordinary random run seldom gets there, but would have failed falsely, so the checker was mended.
+
+After that, 95 of 100 seeds passed, and none had a denial without a cause, as `barred` or otherwise. The other five ended in the harness, which used the value of a mint that had failed. In the one that we looked at, that was the last check for service.
+We did not read why those mints failed. The server does refuse a mint whose name a notice retires until the delta comes, which the trial delays.
