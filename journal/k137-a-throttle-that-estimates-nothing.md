@@ -52,6 +52,11 @@ So `Takeover`'s test for a flood is back, in a smaller form.
 
 `bench/one-job.json` ran six times with each build at scale 0.8. The old law refused 918 to 1,862 of the others' 4,500 sessions, and the first leeway 0 to 1,803. The others alone asked for 204 a second, and the servers carried 203 to 259.
 
+## The second version
+
+We compared dab83809 with 0.5.0 in the same way. Each passed all six runs on a quiet host, and failed all three while the host withheld CPU.
+0.5.0 then failed on mints that timed out. So did dab83809 twice, and **once it had 8 commands over 2 s**. No denial was late. So the veto is met only on a quiet host.
+
 ## A hog that was none
 
 `retransmit-storm` then refused 2,008 mints (5ad27caa, seed 90911), about 150 a second and nearly all at the restarted server, which had few clients. The busiest job sends about that many, an eighth of its region's.

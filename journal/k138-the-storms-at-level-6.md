@@ -1,12 +1,13 @@
 # The storms at level 6
 
-Every run is at full scale on 32 CPUs, with `--wan-rtt 80ms`. Builds and tests of idle priority ran beside each. These are all the runs that were made.
+Every run is at full scale on 32 CPUs, with `--wan-rtt 80ms`. Builds and tests of idle priority ran beside most of them. These are all the runs that were made.
 
 | Workload, seed | Code | Verdict | What happened |
 |---|---|---|---|
 | `retransmit-storm`, 90911 | 28db36a8 | **Failed** | 1,024 mints were refused with no fault to explain them |
 | The same | With the first [leeway](k137-a-throttle-that-estimates-nothing.md) | **Failed** | No such refusal. A [woken server](k138-a-woken-server-waits-for-its-own-lease.md) denied 16 good commands |
 | The same | 5ad27caa | **Failed** | No wrong answer to a command. 2,008 mints were refused, most of them probably of [a job that was taken for a hog](k137-a-throttle-that-estimates-nothing.md#a-hog-that-was-none) |
+| The same | dab83809 | **Failed** | Every region was overloaded. About 190,000 mints were refused, and 29 good commands denied. A lint ran beside its first part. The load needed half as much CPU again for each command, so the machine was probably slow. That is not proven |
 | `restart-storm`, 90914 | With the first leeway | **Failed** | No unexplained refusal, and 88.5% of the sessions completed. [A lifted lock](n-a-lifted-lock-ends-a-later-shell.md) denied 2 good commands |
 | `crowd-storm --servers 300,2,2`, 90913 | 28db36a8 | **Failed** | 309 good commands were denied. 850 owed denials were missed, 843 of them at closed ports. The last server answered 127 s after the first restart |
 | The same | 5ad27caa | **Failed** | 52 were denied, [in the heal](k139-a-crowds-heal.md). 1,944 owed denials met the closed ports of servers that needed over 60 s to start. The last answered after 126 s |

@@ -123,10 +123,10 @@ class AnsibleIT {
     startHosts(1);
     Path ssh = Sshd.script(home.resolve("notes-its-job"), "env >~/environment; exec ssh \"$@\"");
     String inVariables =
-        " -e \"latchkey_key=$LATCHKEY_KEY latchkey_servers=$LATCHKEY_SERVERS ansible_ssh_executable=%s\"";
+        " -e \"latchkey_key=$LATCHKEY_KEY latchkey_servers=$LATCHKEY_SERVERS ansible_ssh_executable=%s\""
+            .formatted(ssh);
 
-    station.succeed(
-        "env -u LATCHKEY_KEY -u LATCHKEY_SERVERS " + EXAMPLE + inVariables.formatted(ssh));
+    station.succeed("env -u LATCHKEY_KEY -u LATCHKEY_SERVERS " + EXAMPLE + inVariables);
 
     assertThat(home.resolve("environment"))
         .content()
