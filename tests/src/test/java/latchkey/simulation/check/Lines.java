@@ -104,7 +104,7 @@ final class Lines {
     Span now = judge.views(request);
     Prefix address = request.source();
     String device = login.mint().device().name();
-    return login.box().hasOwnPorts()
+    return hasOwnPorts(login.mint().device())
         && (login.hasThePlainName() || login.hasTheStandingName())
         && now.to() > judge.world().history().lastBeforeMarksOnBoxes
         && inventory
