@@ -12,10 +12,16 @@ A model's audit of the fault tests at 0.5.0 listed nine failures that nobody had
 | `UpgradeIT` from 0.1.0 refused three good codes | Two runs of the suite at level 6, on its eight CPUs | Not repeated. [Its cause](codes-refused-at-the-commit.md) has a fix and a unit test, and is still inferred. It needs a quick machine, and we did not check that these runs reached the commit soon enough |
 | `DrillIT` on eight CPUs | Not tried on eight. Two runs of the suite passed on sixteen | No cause. Its load ran 0.96 s late then |
 | The light independent check | Not tried. The full check passed twice on 24 CPUs | No cause |
-| `GrowIT` on four CPUs | Not tried on four. Two runs passed on eight | No cause |
+| `GrowIT` on four CPUs | Not tried on four. Two runs passed on eight | **A third failed in the same way**, as below |
 | `StandInIT` on four CPUs | Not tried on four. Two runs passed on eight | No cause. The change that it failed beside was dropped |
 
 **`DrainIT` and `lost-disks` have not been run ten times in a row.** This fixer's CPUs went to [the sweep](c-a-sweep-of-the-fault-scripts.md).
+
+## `GrowIT` again
+
+A run of the suite denied one good command of 8,899 as `no_store`, on eight CPUs that were 77% busy. The command reached a restarted server within 50 ms of its port's opening, and was denied 1.62 s later, which fits the server's hold of 1.5 s.
+Every shard had had a leader for five seconds. Two members had restarted with the server. One's loop had just been stuck for 844 ms, and the other caught up 1.8 s after the port opened.
+So the server took a command before it could read that line. The logs do not say whether it waited for its lease, its view or a cold member. **This is open**, and has no test of its own.
 
 ## A tenth
 
