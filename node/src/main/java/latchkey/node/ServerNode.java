@@ -156,6 +156,9 @@ public final class ServerNode {
     if (share != null) {
       share.serve(broker.authorizer()::permits);
     }
+    if (CROWDED || !WARMS_UP) {
+      broker.connectToItsShards().join();
+    }
     broker.whenStillOpen().join();
     // A closed port sends a client on to its next server at once, where a slow one would hold it.
     boolean commandsFirst = broker.whenItKnowsItsDevices().isDone();

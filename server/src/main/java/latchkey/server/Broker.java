@@ -247,6 +247,11 @@ public final class Broker {
     return Preload.run(core, cache, withinMs);
   }
 
+  /** For a server that does not {@link #preload}. */
+  public CompletableFuture<?> connectToItsShards() {
+    return Preload.connect(core);
+  }
+
   public Intake intake() {
     return intake;
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.store.BusyLines;
@@ -15,6 +16,8 @@ import latchkey.wire.Feature;
 final class Preload {
   /** Of a thousand lines each. */
   private static final int MOST_PAGES = 16;
+
+  private static final long CONNECT_MS = 3000;
 
   private final Core core;
   private final LineCache cache;
@@ -35,13 +38,31 @@ final class Preload {
         : completedFuture(List.of());
   }
 
-  private CompletableFuture<List<Line>> readAll() {
+  /**
+   * Only finds the leaders of the shards beside the witness, since a cold server's handshakes can
+   * take all of a command's time. It never fails.
+   */
+  static CompletableFuture<?> connect(Core core) {
+    return core.loop.call(
+        () ->
+            CompletableFuture.allOf(
+                    shardsOf(core)
+                        .skip(1)
+                        .map(shard -> shard.liveLines(0, List.of(), CONNECT_MS))
+                        .toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> core));
+  }
+
+  private static Stream<StoreClient> shardsOf(Core core) {
     Layout layout = core.around.layout();
     int region = layout.indexOf(core.around.self().region());
+    return layout.shards().stream().filter(shard -> shard.region() == region).map(core::shard);
+  }
+
+  private CompletableFuture<List<Line>> readAll() {
     return CompletableFuture.allOf(
-            layout.shards().stream()
-                .filter(shard -> shard.region() == region)
-                .map(shard -> read(core.shard(shard), Long.MAX_VALUE))
+            shardsOf(core)
+                .map(shard -> read(shard, Long.MAX_VALUE))
                 .toArray(CompletableFuture<?>[]::new))
         .handle((_, _) -> found);
   }
