@@ -168,7 +168,9 @@ class PlatformsIT {
     Path export =
         Files.writeString(
             dir.resolve("export.csv"),
-            "Name,IP Address,Platform,Region,Secret\ns1,192.0.2.1/24,IOS Switch,west," + SECRET);
+            "Name,IP Address,Platform,Region,Secret\ns1,192.0.2.1/24,IOS Switch,west,"
+                + SECRET
+                + "\n");
 
     assertThat(latchkey("apply", "--key-file", dir.resolve("sync.key"), export).output())
         .contains("\"platform\":\"ios-switch\"", "Saved");
