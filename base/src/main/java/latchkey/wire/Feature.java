@@ -223,6 +223,9 @@ public enum Feature {
   /** A drain's sender answers for the shells of a step until that is done. */
   READS_AT_THE_SENDER(6),
 
+  /** The directory notes when a region first reported without one of its servers. */
+  MISSED_SERVERS(6),
+
   /** Only an admin changes which upstream, if any, a box has. */
   UPSTREAMS_BY_ADMINS(6),
 
