@@ -45,16 +45,20 @@ public final class Regions {
   private final Map<URI, String> servers;
   private final Map<URI, Instant> silent;
   private final SequencedMap<String, Home> devices;
+  private final Saved atFirst;
+  private boolean anyAnswered;
 
   public Regions(Saved saved, InstantSource clock) {
     this.clock = clock;
+    atFirst = saved;
     servers = new HashMap<>(saved.servers());
     silent = new HashMap<>(saved.silent());
     devices = new LinkedHashMap<>(saved.devices());
   }
 
+  /** A run that no server answered says nothing against any: its own network may have failed. */
   public synchronized Saved saved() {
-    return new Saved(servers, silent, devices);
+    return new Saved(servers, anyAnswered ? silent : atFirst.silent(), devices);
   }
 
   synchronized void learn(URI server, String region) {
@@ -63,6 +67,7 @@ public final class Regions {
 
   synchronized void answered(URI server) {
     silent.remove(server);
+    anyAnswered = true;
   }
 
   synchronized void wasSilent(URI server) {

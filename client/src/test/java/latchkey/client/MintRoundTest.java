@@ -59,6 +59,19 @@ class MintRoundTest {
   }
 
   @Test
+  void aRunThatReachedNoServerLeavesTheNextOnesOrderAlone() {
+    down.add("west.0");
+    assertThat(client("west.0").status().handle((_, failure) -> failure).join()).isNotNull();
+    down.clear();
+    asked.clear();
+
+    Client nextRun = client("west.0 west.1").knowing(new Regions(regions.saved(), () -> now));
+    nextRun.mint("me", "router").join();
+
+    assertThat(asked).containsExactly("west.0");
+  }
+
+  @Test
   void serversThatNeverAnswerAreGivenUpTogether() {
     down.addAll(List.of("west.0", "west.1"));
     hangs = true;

@@ -135,7 +135,7 @@ record ListedRows(
 
   private LoginPage.Listed named(
       LineLog log, Row row, boolean revoked, boolean barred, List<Row> good, Seen seen) {
-    Minted token = row.tokenOn(log.line());
+    Minted token = row.tokenAsMinted(log.line());
     List<String> tasks = tasksOf(log, row);
     Row.Terms terms = row.terms();
     var login =
@@ -163,7 +163,7 @@ record ListedRows(
 
   /** Those that its Class proves to be this login's. */
   private static List<String> tasksOf(LineLog log, Row row) {
-    Minted token = row.tokenOn(log.line());
+    Minted token = row.tokenAsMinted(log.line());
     Stream<String> closed = row.setAside() ? log.sessions().gone().stream() : Stream.empty();
     return Stream.concat(log.sessions().started().stream(), closed)
         .filter(it -> RadiusSession.isOf(it, token))

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import latchkey.model.Device;
 import latchkey.model.Layout;
 import latchkey.model.Line;
@@ -48,6 +49,14 @@ final class DistantLocks {
         ? completedFuture(null)
         : core.failingAfter(LOGIN_PATIENCE_MS, Refusal.NO_STORE, watch(line))
             .handle((_, _) -> line);
+  }
+
+  /** Completes once {@link #of} may be read for each region. It waits only the first time. */
+  CompletableFuture<?> watchAll() {
+    return CompletableFuture.allOf(
+        IntStream.range(0, Layout.REGIONS)
+            .mapToObj(this::watch)
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   /** What the region last listed. The first call only begins to ask. */

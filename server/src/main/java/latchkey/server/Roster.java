@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -394,16 +395,14 @@ public final class Roster {
       Layout.Shard shard = shards.get(place);
       String region = core.around.layout().regions().get(shard.region()).name();
       boolean absent = core.view().drains().hasLeft(shard.region());
+      long after = requireNonNull(cursor.after().remove(place));
       asked.add(
-          Absentees.brieflyIf(
-                  absent,
-                  core,
-                  list(
-                      shard,
-                      query,
-                      markIndex,
-                      requireNonNull(cursor.after().remove(place)),
-                      limit / places.size()))
+          underEveryLock(
+                  query,
+                  shard.region(),
+                  it ->
+                      Absentees.brieflyIf(
+                          absent, core, list(shard, it, markIndex, after, limit / places.size())))
               .handleAsync(
                   (page, failure) ->
                       failure == null
@@ -437,6 +436,20 @@ public final class Roster {
               }
               return new Page(List.copyOf(parts.values()), unanswered, cursor.text());
             });
+  }
+
+  /** A shard knows only its own region's local locks, and may keep another region's logins. */
+  private CompletableFuture<LoginPage> underEveryLock(
+      LoginQuery query, int region, Function<LoginQuery, CompletableFuture<LoginPage>> read) {
+    CompletableFuture<LoginPage> withNone = read.apply(query);
+    if (!Feature.SHELLS_OF_OTHER_HOMES.isOnAt(core.mirror.level())) {
+      return withNone;
+    }
+    return core.distantLocks
+        .watchAll()
+        .thenApply(_ -> locksBeyond(region))
+        .thenComposeAsync(
+            locks -> locks.isEmpty() ? withNone : read.apply(query.under(locks)), core.loop);
   }
 
   /**

@@ -13,6 +13,7 @@ import java.util.Optional;
 import latchkey.model.Refusal;
 import latchkey.model.Subject;
 import latchkey.server.Roster;
+import latchkey.simulation.world.Listing;
 import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
@@ -83,6 +84,27 @@ class DistantLocksTest {
     assertThat(page.resultNow().logins())
         .map(LoginPage.Listed::lineRefusal)
         .containsExactly(Optional.of(Refusal.BARRED));
+  }
+
+  @Test
+  void andShowsInTheFirstListingOfAnyServer() {
+    var world = World.threeRegions(1);
+    var east = world.region(EAST);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(10));
+    var shell = east.open(east.connectByStandIn(east.signIn(BACKUP), ROUTER));
+    lockInWest(world);
+    world.heal();
+    world.runFor(ofSeconds(5));
+
+    for (Region region : Region.ALL) {
+      var listing = Listing.of(shell.login(), world.region(region).server());
+
+      assertThat(listing.attempt().awaitYes().parts())
+          .flatMap(part -> part.page().logins())
+          .map(LoginPage.Listed::revoked)
+          .containsExactly(true);
+    }
   }
 
   /** With no directory, the lock stays local. */

@@ -117,6 +117,21 @@ class UpgradeToNamesTest {
   }
 
   @Test
+  void aRenamedDevicesShellIsListedUnderTheIdThatItsMintGave() {
+    World world = counting();
+    var west = world.region(WEST);
+    Device junos = Population.device(WEST, Platform.JUNOS);
+    Shell shell = west.logIn(BACKUP, junos);
+    Device renamed = Population.device("renamed", junos.prefix(), WEST, Platform.JUNOS);
+    List<Edit> rename = List.of(new Edit.RemoveDevice(junos.name()), new Edit.PutDevice(renamed));
+
+    race(world, world.history().edits(rename), -5000);
+
+    assertThat(Listing.tokensOf(BACKUP, west.server()))
+        .containsExactly(shell.mint().attempt().value().id());
+  }
+
+  @Test
   void aServerThatHasYetToLearnTheLevelMakesNoRevocationOfALogout() {
     World world = World.threeRegions(1);
     var server = world.region(WEST).server();

@@ -27,13 +27,24 @@ public record Row(
     @Since(6) Exec exec,
     @Since(6) Sighting sighting) {
 
-  /** A {@link Minted} without the names, which its line has. */
+  /**
+   * A {@link Minted} without the names, which its line has.
+   *
+   * @param formerDevice the name in its token's id, if an earlier level has since handed the login
+   *     over to a record with another
+   */
   public record Serials(
-      long signIn, long key, long epoch, long signInExpiresAtMs, long token, long mintIndex) {
-    private static final Serials NONE = new Serials(0, 0, 0, 0, 0, 0);
+      long signIn,
+      long key,
+      long epoch,
+      long signInExpiresAtMs,
+      long token,
+      long mintIndex,
+      @Since(6) String formerDevice) {
+    private static final Serials NONE = new Serials(0, 0, 0, 0, 0, 0, "");
 
-    private Serials ofToken(long other) {
-      return new Serials(signIn, key, epoch, signInExpiresAtMs, other, mintIndex);
+    private Serials ofToken(long other, String device) {
+      return new Serials(signIn, key, epoch, signInExpiresAtMs, other, mintIndex, device);
     }
   }
 
@@ -91,7 +102,8 @@ public record Row(
             by.epoch(),
             by.expiresAtMs(),
             token.serial(),
-            token.mintIndex());
+            token.mintIndex(),
+            "");
     return new Row(
         serials,
         terms,
@@ -136,6 +148,16 @@ public record Row(
             serials.epoch(),
             serials.signInExpiresAtMs());
     return new Minted(signIn, line.device(), serials.token(), serials.mintIndex());
+  }
+
+  /** With the id that its mint gave. */
+  public Minted tokenAsMinted(Line line) {
+    return tokenOn(serials.formerDevice().isEmpty() ? line : line.onDevice(serials.formerDevice()));
+  }
+
+  public Row mintedFor(String formerDevice) {
+    Serials named = serials.ofToken(serials.token(), formerDevice);
+    return new Row(named, terms, breadth, sinceIndex, unstarted, listed, setAside, exec, sighting);
   }
 
   public Row withUnstarted(int count) {
@@ -196,7 +218,7 @@ public record Row(
   /** A row of its own for one of the tokens that this one stands for. */
   Row narrowedTo(long token) {
     return new Row(
-        serials.ofToken(token),
+        serials.ofToken(token, ""),
         terms,
         Breadth.TOKEN,
         sinceIndex,

@@ -14,6 +14,7 @@ import latchkey.store.logins.LoginBook;
 import latchkey.store.logins.Note;
 import latchkey.store.logins.Offers;
 import latchkey.store.logins.Row;
+import latchkey.wire.Feature;
 
 /**
  * Copies counted shells into a {@link LoginBook}. A login that may run now counts as redeemed at
@@ -159,7 +160,12 @@ public final class CarryOver {
             login.lastMint() != 0 ? login.lastMint() : state.lastMint(),
             login.revoked() ? Row.Past.REVOKED : barred ? Row.Past.BARRED : Row.Past.UNBARRED,
             book.isAdvised(line) ? line.remoteAddress() : "");
-    return Row.of(login.token(), terms).withUnstarted(0);
+    Row row = Row.of(login.token(), terms).withUnstarted(0);
+    String mintedFor = login.token().device();
+    return mintedFor.equals(line.device())
+            || !Feature.SHELLS_OF_OTHER_HOMES.isOnAt(table.mirror.level())
+        ? row
+        : row.mintedFor(mintedFor);
   }
 
   /**
