@@ -15,6 +15,9 @@ import latchkey.model.Subject;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.store.LoginQuery;
+import latchkey.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
 
 /** A mark on a device hits its shells, whichever record their box has by then (P6). */
 class FormerRecordsTest {
@@ -59,6 +62,28 @@ class FormerRecordsTest {
     assertThat(west.revoke(Subject.device("first"))).isEqualTo(SAVED);
     world.runFor(ofSeconds(2));
     assertThat(stolen.run(COMMAND)).as("marked again after a close").isNotEqualTo(PERMITTED);
+  }
+
+  @KnownIssue
+  @Test
+  void aStopThatComesAfterARenameTakesItsShellOffTheList() {
+    var world = World.threeRegions(1);
+    var west = world.region(WEST);
+    Device first = Population.device("first", Prefix.parse("10.9.0.1"), WEST, Platform.JUNOS);
+    Device second = Population.device("second", first.prefix(), WEST, Platform.JUNOS);
+    west.apply(new Edit.PutDevice(first));
+    Shell shell = west.logIn(west.signIn(BACKUP), first);
+    west.apply(new Edit.RemoveDevice("first"), new Edit.PutDevice(second));
+    world.runFor(ofSeconds(5));
+
+    shell.stop();
+    world.runFor(ofSeconds(5));
+
+    String admin = Population.adminSignIn().credential(Population.KEYRING);
+    var query = new LoginQuery(BACKUP, "", false);
+    var page = west.server().broker().roster().list(admin, query, 0, "", 99, "desk");
+    world.runUntil(page::isDone);
+    assertThat(page.join().parts()).flatMap(it -> it.page().logins()).isEmpty();
   }
 
   private static Device record(String name, String address) {

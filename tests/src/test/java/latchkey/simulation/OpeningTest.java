@@ -1,9 +1,11 @@
 package latchkey.simulation;
 
 import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Server;
@@ -26,6 +28,56 @@ class OpeningTest {
     world.witness(WEST).forEach(member -> member.machine().setLinkDelay(0));
     world.runUntil(server::isReady);
     assertThat(server.broker().status().standing().serves()).isTrue();
+  }
+
+  /** On a lab it is the first handshakes that take this long. */
+  @InWorlds
+  void itFirstReachesAShardThatWouldTakeAllOfACommandsTime(long seed) {
+    World world = withASecondShard(seed);
+    Server server = world.servers(EAST).getFirst();
+    server.restart();
+    world.runUntil(server::isReady);
+    world.shard(EAST, 1).forEach(member -> member.process().pause());
+
+    var connected = server.broker().connectToItsShards();
+    world.scheduler().runFor(1800);
+
+    assertThat(connected).isNotDone();
+    world.shard(EAST, 1).forEach(member -> member.process().resume());
+    world.scheduler().runFor(1300);
+    assertThat(connected).isCompleted();
+  }
+
+  @InWorlds
+  void butOpensWithoutOneThatIsDown(long seed) {
+    World world = withASecondShard(seed);
+    world.shard(EAST, 1).forEach(Node::kill);
+
+    var connected = world.servers(EAST).getFirst().broker().connectToItsShards();
+    world.scheduler().runFor(3200);
+
+    assertThat(connected).isCompleted();
+  }
+
+  @InWorlds
+  void andWaitsNoLongerThanItsShardsTake(long seed) {
+    World world = withASecondShard(seed);
+    Server server = world.servers(EAST).getFirst();
+    server.restart();
+    world.runUntil(server::isReady);
+
+    var connected = server.broker().connectToItsShards();
+    world.scheduler().runFor(300);
+
+    assertThat(connected).isCompleted();
+  }
+
+  private static World withASecondShard(long seed) {
+    return LongStream.range(100 * seed, 100 * seed + 100)
+        .mapToObj(World::threeRegions)
+        .filter(it -> it.layout().regions().get(EAST.number()).shards() > 1)
+        .findFirst()
+        .orElseThrow();
   }
 
   @InWorlds
