@@ -145,6 +145,13 @@ public final class DirectoryClient {
         .thenApply(PackedNotices::page);
   }
 
+  public CompletableFuture<Page.Outlined> outlineAfter(String member, long index) {
+    var request = new DirectoryRequest.Outline(index);
+    return group
+        .ask(member, request, Fetched.class, Lane.NOTICES, NOTICES_TIMEOUT_MS)
+        .thenApply(fetched -> (Page.Outlined) fetched.page());
+  }
+
   /**
    * Asks for a leader that can prove its majority. A change is sent only after this, so that in a
    * cut it fails with {@link Refusal#NO_MAJORITY} without having left (P8).

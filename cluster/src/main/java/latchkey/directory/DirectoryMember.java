@@ -161,7 +161,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       case DirectoryRequest.AwaitIndex _ -> caller.kind() != Identity.Kind.SERVER || isNear(caller);
       case DirectoryRequest.AskAPeer _, DirectoryRequest.LookAhead _ ->
           caller.kind() == Identity.Kind.STORE;
-      case DirectoryRequest.Fetch _, DirectoryRequest.PackNotices _ ->
+      case DirectoryRequest.Fetch _, DirectoryRequest.PackNotices _, DirectoryRequest.Outline _ ->
           caller.kind() != Identity.Kind.DIRECTORY;
       case DirectoryRequest.FindRestore _, DirectoryRequest.Deny _, DirectoryRequest.Round _ ->
           isWitness(caller);
@@ -198,7 +198,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
               .thenApply(_ -> applied());
       case DirectoryRequest.Round(Uptake uptake) -> {
         markWindow.heard(caller.region(), uptake);
-        silentRegions.heard(caller.region(), uptake);
+        silentRegions.heard(caller, uptake);
         yield completedFuture(applied());
       }
       case DirectoryRequest.Fetch _ when !state.isFounded() || state.needsSalt() ->
@@ -209,6 +209,8 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
       case DirectoryRequest.PackNotices(
               DirectoryRequest.LookAhead(long after, long chain, boolean begun)) ->
           completedFuture(PackedNotices.of(notices.after(after, chain, begun), state.level()));
+      case DirectoryRequest.Outline(long after) ->
+          completedFuture(new Fetched(notices.outlineAfter(after, state.level())));
       case DirectoryRequest.NoteShard note -> completedFuture(noteShard(note));
       case DirectoryRequest.AskAPeer() ->
           firstPeerToApply(0, 0, Refusal.NO_MAJORITY).thenCompose(this::onceAppliedHere);
@@ -263,7 +265,8 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   public boolean asksOnlyForFacts(DirectoryRequest request) {
     return request instanceof DirectoryRequest.Fetch
         || request instanceof DirectoryRequest.LookAhead
-        || request instanceof DirectoryRequest.PackNotices;
+        || request instanceof DirectoryRequest.PackNotices
+        || request instanceof DirectoryRequest.Outline;
   }
 
   @Override

@@ -149,4 +149,8 @@ sealed interface DirectoryRequest {
   /** Gives {@link latchkey.consensus.Done}. */
   @Since(6)
   record EndReading(long untilMs) implements DirectoryRequest {}
+
+  /** Gives {@link latchkey.feed.Fetched}. See {@link latchkey.feed.Notices#outlineAfter}. */
+  @Since(6)
+  record Outline(long after) implements DirectoryRequest {}
 }

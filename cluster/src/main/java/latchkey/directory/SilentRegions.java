@@ -7,22 +7,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import latchkey.consensus.Surroundings;
+import latchkey.feed.Chain;
 import latchkey.feed.Mirror;
 import latchkey.feed.Notices;
 import latchkey.feed.Page;
 import latchkey.feed.Publisher;
+import latchkey.link.Identity;
 import latchkey.model.Layout;
 import latchkey.runtime.Loop;
 
 /**
  * Sends new changes, unasked, to each member of a witness whose rounds have stopped. The machine of
  * a process that stands still goes on taking bytes. So if the region is cut off before it wakes, it
- * still has the marks that were due (P6). Call it on the loop.
+ * still has the marks that were due (P6). A leader that is late with changes gets their outline the
+ * same way. Call it on the loop.
  */
 public final class SilentRegions {
   /** The way to a witness's members, on connections that nothing else uses. */
   public interface Post {
-    CompletableFuture<?> hand(String member, List<Page> pages, long timeoutMs);
+    /** {@code owed} is an index that a member which stands still must not serve without, or 0. */
+    CompletableFuture<?> hand(String member, List<Page> pages, long owed, long timeoutMs);
   }
 
   private static final long PERIOD_MS = 250;
@@ -30,9 +34,13 @@ public final class SilentRegions {
   private static final long GREETING_MS = 2000;
 
   /**
-   * For each member and silence. In a true cut they wait, and then share the link with the heal.
+   * For each member and silence, and as much again for outlines. In a true cut they wait, and then
+   * share the link with the heal.
    */
   private static final int MOST_BYTES = 32 << 10;
+
+  /** A change that cannot even be outlined is owed once it is this old (P6). */
+  private static final long DUE_MS = 1750;
 
   private final Loop loop;
   private final Layout layout;
@@ -60,10 +68,23 @@ public final class SilentRegions {
     loop.every(PERIOD_MS, () -> addressees.values().forEach(Addressee::sendIfSilent));
   }
 
-  void heard(String region, Uptake uptake) {
-    for (String member : layout.members(layout.witnessOf(region))) {
-      addressees.computeIfAbsent(member, it -> new Addressee(it, uptake)).heard(uptake);
+  void heard(Identity leader, Uptake uptake) {
+    for (String member : layout.members(layout.witnessOf(leader.region()))) {
+      Addressee addressee = addressees.computeIfAbsent(member, it -> new Addressee(it, uptake));
+      addressee.heard(uptake);
+      if (uptake.needsAnOutline() && member.equals(leader.id())) {
+        addressee.sendAnOutline();
+      }
     }
+  }
+
+  /** What a silent member is sent. Each is shorter than the one before, and tells less. */
+  private enum Form {
+    DELTAS,
+    NOTICES,
+    OUTLINES,
+    THE_INDEX,
+    NOTHING
   }
 
   private final class Addressee {
@@ -71,8 +92,10 @@ public final class SilentRegions {
     Uptake uptake;
     long sendFromMs;
     long sentTo;
+    long owed;
     int bytesLeft;
-    boolean byNotices;
+    Form form = Form.DELTAS;
+    boolean isOutlining;
     long greetAtMs = Long.MIN_VALUE;
     boolean hasAnswered = true;
 
@@ -94,47 +117,81 @@ public final class SilentRegions {
       greetAtMs = loop.monotonicMs() + GREETING_MS;
       long timeoutMs = hasAnswered ? patienceMs : GREETING_MS;
       hasAnswered = false;
-      post.hand(member, List.of(), timeoutMs).thenRun(() -> hasAnswered = true);
+      post.hand(member, List.of(), 0, timeoutMs).thenRun(() -> hasAnswered = true);
     }
 
     void beginAgainIn(long delayMs) {
       sendFromMs = loop.monotonicMs() + delayMs;
       sentTo = uptake.index();
       bytesLeft = MOST_BYTES;
-      byNotices = false;
+      form = Form.DELTAS;
+    }
+
+    void sendAnOutline() {
+      if (isOutlining || mirror.index() <= uptake.outlined() || hasAnotherHistory()) {
+        return;
+      }
+      Page.Outlined outline = notices.outlineAfter(uptake.outlined(), mirror.level());
+      if (outline.reach() > outline.after()) {
+        isOutlining = true;
+        post.hand(member, List.of(outline), 0, patienceMs)
+            .whenComplete((_, _) -> isOutlining = false);
+      }
     }
 
     void sendIfSilent() {
-      if (loop.monotonicMs() < sendFromMs
-          || mirror.index() <= sentTo
-          || bytesLeft <= 0
-          || publisher.contradicts(uptake.index(), uptake.chain())) {
+      if (loop.monotonicMs() < sendFromMs || mirror.index() <= sentTo || hasAnotherHistory()) {
         return;
       }
-      Page.Deltas deltas = publisher.deltas(sentTo, bytesLeft);
-      // Deltas are better, since a moved device waits for its own. Notices pass a bulk edit.
-      byNotices |= !send(deltas, deltas.reach());
-      if (byNotices) {
-        Page.Ahead ahead = notices.after(sentTo, deltas.chain(), true);
-        bytesLeft = send(ahead, ahead.reach()) ? bytesLeft : 0;
+      if (form == Form.DELTAS) {
+        Page.Deltas deltas = publisher.deltas(sentTo, bytesLeft);
+        form = send(deltas, deltas.reach(), 0) ? form : Form.NOTICES;
+      }
+      if (form == Form.NOTICES) {
+        Page.Ahead ahead = notices.after(sentTo, notices.chainAt(sentTo), true);
+        if (!send(ahead, ahead.reach(), 0)) {
+          form = Form.OUTLINES;
+          sentTo = Math.max(sentTo, uptake.outlined());
+          bytesLeft = MOST_BYTES;
+        }
+      }
+      if (form == Form.OUTLINES && sentTo < mirror.index()) {
+        Page.Outlined outline = notices.outlineAfter(sentTo, mirror.level());
+        if (!send(outline, outline.reach(), outline.reach())) {
+          form = Form.THE_INDEX;
+          sendFromMs = loop.monotonicMs() + DUE_MS;
+          owed = mirror.index();
+        }
+      } else if (form == Form.THE_INDEX) {
+        form = Form.NOTHING;
+        hand(List.of(), owed);
       }
     }
 
-    boolean send(Page page, long reach) {
+    boolean hasAnotherHistory() {
+      return publisher.contradicts(uptake.index(), uptake.chain())
+          || Chain.differ(notices.chainAt(uptake.index()), uptake.chain());
+    }
+
+    boolean send(Page page, long reach, long owing) {
       int bytes = CODEC.encode(page, mirror.level()).length;
-      if (reach == sentTo || bytes > bytesLeft || (byNotices && page instanceof Page.Deltas)) {
+      if (reach == sentTo || bytes > bytesLeft) {
         return false;
       }
       sentTo = reach;
       bytesLeft -= bytes;
-      post.hand(member, List.of(page), patienceMs)
+      hand(List.of(page), owing);
+      return true;
+    }
+
+    void hand(List<Page> pages, long owing) {
+      post.hand(member, pages, owing, patienceMs)
           .whenComplete(
               (_, failure) -> {
                 if (failure != null) {
                   beginAgainIn(SILENCE_MS);
                 }
               });
-      return true;
     }
   }
 }

@@ -7,5 +7,8 @@ package latchkey.directory;
  * @param chain the {@link latchkey.feed.Chain} of that view
  * @param served the least index among the witness and its current servers
  * @param servers how many of those there are
+ * @param outlined the witness has outlines or better up to this index
+ * @param needsAnOutline whether it is late with what lies beyond
  */
-public record Uptake(long index, long chain, long served, int servers) {}
+public record Uptake(
+    long index, long chain, long served, int servers, long outlined, boolean needsAnOutline) {}

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import latchkey.consensus.Done;
 import latchkey.consensus.Surroundings;
 import latchkey.feed.Download;
@@ -99,18 +100,20 @@ public final class Follower {
   private long sentAtMs;
   private List<Page> sentPages = List.of();
   private boolean caughtUp;
+  private boolean wasConnected;
   private long entryMs;
   private List<LocalLock> locks = List.of();
   private long locksHeard = LocalLocks.NONE.fingerprint();
 
-  public Follower(Surroundings around, StoreClient witness, Mirror mirror, Owner owner) {
+  public Follower(
+      Surroundings around, StoreClient witness, Mirror mirror, Finds finds, Owner owner) {
     this.around = around;
     this.witness = witness;
     this.mirror = mirror;
     this.owner = owner;
     download = new Download(mirror, witness::fetch, this::accept, null);
     images = new ImageSource(around, witness, mirror, download);
-    lookout = new Lookout(around, mirror);
+    lookout = new Lookout(around, mirror, finds);
     arrears = new Arrears(around.loop(), around.random(), mirror, this::accept);
   }
 
@@ -146,9 +149,11 @@ public final class Follower {
                 return;
               }
               if (lookout.passedOn(sentPages)
-                  && renewal.ahead().filter(it -> it.reach() > mirror.known()).isEmpty()) {
+                  && renewal.ahead().filter(it -> it.reach() > mirror.known()).isEmpty()
+                  && renewal.outlines().stream().allMatch(it -> it.reach() <= mirror.outlined())) {
                 keep(new Answered(renewal, sentAtMs, locks));
               }
+              wasConnected = !renewal.cut();
               renewAsFarAsMet();
               owner.inTouch(sentAtMs, renewal.mayCatchUp());
               awaitAReply(SILENCE_MS);
@@ -176,7 +181,8 @@ public final class Follower {
         entryMs,
         mirror.known(),
         sentPages,
-        arrears.reach());
+        arrears.reach(),
+        mirror.outlined());
   }
 
   private void awaitAReply(long patienceMs) {
@@ -196,7 +202,7 @@ public final class Follower {
                       && !download.isRunning()
                       && around.loop().monotonicMs() - dueMs < SILENT_PERIOD_MS
                       && Feature.NOTICES_EVERYWHERE.isOnAt(mirror.level())) {
-                    lookout.look();
+                    lookout.look(wasConnected);
                   }
                   if (owner.wantsToStayInTouch() || owner.looksOut()) {
                     awaitAReply(SILENT_PERIOD_MS);
@@ -257,10 +263,10 @@ public final class Follower {
         arrears.keep(renewal, spareMs) || renewal.news().deltas().isEmpty()
             ? completedFuture(Done.DONE)
             : owner.accept(renewal.news());
-    return renewal.ahead().isEmpty()
-        ? taken
-        : taken
-            .thenCompose(_ -> arrears.hurry())
-            .thenCompose(_ -> owner.accept(renewal.ahead().get()));
+    for (Page page :
+        Stream.concat(renewal.ahead().stream(), renewal.outlines().stream()).toList()) {
+      taken = taken.thenCompose(_ -> arrears.hurry()).thenCompose(_ -> owner.accept(page));
+    }
+    return taken;
   }
 }

@@ -54,7 +54,7 @@ final class LookAhead {
   void offer(String member, long index) {
     if (index > mirror.known() && Feature.MARKS_AHEAD.isOnAt(mirror.level())) {
       loop.schedule(
-          mirror.outlook().isEmpty() ? PATIENCE_MS : 0,
+          mirror.noticed().isEmpty() ? PATIENCE_MS : 0,
           () -> {
             offers.merge(member, index, Math::max);
             askTheNext();
@@ -77,12 +77,12 @@ final class LookAhead {
     offers.remove(member);
     askedAtMs.put(member, loop.monotonicMs());
     directory
-        .lookAhead(member, mirror, !mirror.outlook().isEmpty())
+        .lookAhead(member, mirror, !mirror.noticed().isEmpty())
         .thenCompose(this::commitIfNew)
         .whenComplete(
             (_, _) -> {
               askedAtMs.remove(member);
-              if (!mirror.outlook().isEmpty() && mirror.known() > known) {
+              if (!mirror.noticed().isEmpty() && mirror.known() > known) {
                 offers.merge(member, index, Math::max);
               }
               askTheNext();

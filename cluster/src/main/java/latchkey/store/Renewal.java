@@ -1,5 +1,6 @@
 package latchkey.store;
 
+import java.util.List;
 import java.util.Optional;
 import latchkey.feed.Page;
 import latchkey.wire.Since;
@@ -25,6 +26,7 @@ import latchkey.wire.Since;
  * @param closedAtMs changes whenever an admin closes a line of the region
  * @param mayCatchUp a follower that held a long lease may go on a little beyond its end, since no
  *     local lock or close has come that it could have missed
+ * @param outlines those that the follower lacks, beyond the notices. The lease rests on these too
  */
 public record Renewal(
     long markIndex,
@@ -41,7 +43,8 @@ public record Renewal(
     @Since(5) long entryMs,
     @Since(5) Optional<Page.Ahead> ahead,
     @Since(6) long closedAtMs,
-    @Since(6) boolean mayCatchUp) {
+    @Since(6) boolean mayCatchUp,
+    @Since(6) List<Page.Outlined> outlines) {
   /** From the start of a round. It ends within P6's 2 s. */
   public static final long LEASE_MS = 1700;
 

@@ -94,10 +94,11 @@ final class RestoreWatch {
 
   /** A follower has only what its witness once committed. Call it on the leader. */
   void heard(String follower, StoreRequest.Poll poll) {
-    long known = Math.max(poll.markIndex(), poll.known());
+    long known = Math.max(poll.markIndex(), Math.max(poll.known(), poll.outlined()));
     if (state.outages.around(poll.entryMs()).isPresent()) {
       check(follower, poll.entryMs());
-    } else if (known > Math.max(state.mirror.known(), state.owedIndex()) && state.mayLackMarks()) {
+    } else if (known > Math.max(state.mirror.outlined(), state.owedIndex())
+        && state.mayLackMarks()) {
       LOG.warn(
           "This shard may have been restored from backups: {} has marks that it lacks", follower);
       var _ = replica.submit(new StoreCommand.Overtaken(known)); // Or else at the next poll.

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import latchkey.consensus.Replica;
 import latchkey.consensus.Surroundings;
 import latchkey.directory.Applied;
@@ -57,7 +57,7 @@ final class Rounds {
   private static final String CUT =
       "it hears from no majority of the directory in time, so its region is cut off";
   private static final String CUT_WHILE_BEHIND =
-      "its region is cut off, and lacks changes that were already due there, so it gives no leases until it has them";
+      "its region is cut off, and lacks even the outline of changes that were already due there, so it gives no leases until it has them";
   private static final String BEHIND =
       "it has not caught up with the directory in 10 s, and gives no leases. Its link is slow, or its marks have diverged";
 
@@ -104,7 +104,7 @@ final class Rounds {
   private final Gate agreement;
   private final Runnable onRenewal;
   private final BooleanSupplier nearsCeiling;
-  private final Supplier<Uptake> uptake;
+  private final Function<Boolean, Uptake> uptake;
   private final DirectoryClient directory;
   private final String localMember;
   private final StoreClient own;
@@ -154,15 +154,17 @@ final class Rounds {
   /**
    * @param progress must be rechecked whenever the mirror moves
    * @param nearsCeiling whether the newest confirmation in the log is, or will soon be, too old
+   * @param uptake is told whether an outline is needed
    */
   Rounds(
       Surroundings around,
       Replica<StoreCommand> replica,
       StoreState state,
       Publisher publisher,
+      HandedPages handed,
       Gate progress,
       BooleanSupplier nearsCeiling,
-      Supplier<Uptake> uptake,
+      Function<Boolean, Uptake> uptake,
       Runnable onRenewal) {
     this.nearsCeiling = nearsCeiling;
     this.uptake = uptake;
@@ -171,7 +173,7 @@ final class Rounds {
     this.replica = replica;
     this.state = state;
     mirror = state.mirror;
-    debts = new Debts(loop, replica, state);
+    debts = new Debts(loop, replica, state, handed);
     this.progress = progress;
     agreement = new Gate(loop);
     suspensions = new Suspensions(loop);
@@ -355,9 +357,9 @@ final class Rounds {
 
   /** However late an answer is, it shows that these marks can be had. */
   private void learnOf(long index) {
-    if (index > mirror.known()) {
+    if (index > mirror.outlined()) {
       missesSinceOwedWasNamed = 0;
-      if (owedIndex <= mirror.known()) {
+      if (owedIndex <= mirror.outlined()) {
         owedIndex = index;
         owedSinceMs = loop.monotonicMs();
       }
@@ -372,7 +374,7 @@ final class Rounds {
     if (missesSinceOwedWasNamed >= MISSES_FOR_A_LONG_LEASE) {
       owedIndex = 0;
     }
-    return owedIndex > mirror.known() ? owedSinceMs + LEASE_IN_A_CUT_MS : Long.MAX_VALUE;
+    return owedIndex > mirror.outlined() ? owedSinceMs + LEASE_IN_A_CUT_MS : Long.MAX_VALUE;
   }
 
   private final class Round {
@@ -401,7 +403,7 @@ final class Rounds {
     boolean listened;
 
     void send(boolean toEverySource) {
-      Uptake reached = uptake.get();
+      Uptake reached = uptake.apply(debts.needAnOutline());
       for (String member : directory.members()) {
         directory.applied(member, reached).thenAccept(applied -> answeredDirectly(member, applied));
         if (!direct && Feature.ROUNDS_THROUGH_A_MEMBER.isOnAt(mirror.level())) {
@@ -501,7 +503,7 @@ final class Rounds {
         }
         long index = needed;
         progress
-            .await(() -> mirror.known() >= index, CATCH_UP_PATIENCE_MS)
+            .await(() -> mirror.outlined() >= index, CATCH_UP_PATIENCE_MS)
             .thenAccept(this::confirm);
         if (mirror.known() < index) {
           long reached = mirror.index();
@@ -569,7 +571,7 @@ final class Rounds {
       if (contradicted) {
         divergence.found();
       } else if (misses >= MISSES_FOR_A_CUT) {
-        health.unwell(mirror.known() < state.owedIndex() ? CUT_WHILE_BEHIND : CUT);
+        health.unwell(mirror.outlined() < state.owedIndex() ? CUT_WHILE_BEHIND : CUT);
         debts.wasCut();
         long leaseMs = misses >= MISSES_FOR_A_LONG_LEASE ? LEASE_IN_A_CUT_MS : LEASE_MS;
         renew(sentAtMs, Math.max(leaseEndMs(), Math.min(sentAtMs + leaseMs, leaseLimitMs())));

@@ -52,8 +52,9 @@ public final class StoreClient {
   /** For a directory member. */
   public static SilentRegions.Post postOf(Surroundings around) {
     var any = new StoreClient(around, around.layout().witnessOf(around.self().region()));
-    return (member, pages, timeoutMs) ->
-        any.group.ask(member, new StoreRequest.Hand(pages), Done.class, Lane.NOTICES, timeoutMs);
+    return (member, pages, owed, timeoutMs) ->
+        any.group.ask(
+            member, new StoreRequest.Hand(pages, owed), Done.class, Lane.NOTICES, timeoutMs);
   }
 
   public List<String> members() {

@@ -124,7 +124,11 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       courier = new LockCourier(around, replica, state, this::clientOf);
     } else {
       new Follower(
-              around, new StoreClient(around, shard.witness()), state.mirror, new WhileLeading())
+              around,
+              new StoreClient(around, shard.witness()),
+              state.mirror,
+              Finds.NOWHERE,
+              new WhileLeading())
           .start();
     }
     handOvers.start();
@@ -135,9 +139,9 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   private void progressed() {
     // First, so that a loss which it finds is in the log ahead of the requests that wait.
     requireNonNull(restoreWatch).progressed();
-    if (indexSeen != markIndex() || knownSeen != state.mirror.known()) {
+    if (indexSeen != markIndex() || knownSeen != state.mirror.known() + state.mirror.outlined()) {
       indexSeen = markIndex();
-      knownSeen = state.mirror.known();
+      knownSeen = state.mirror.known() + state.mirror.outlined();
       progress.recheck();
     }
     importer.progressed();
@@ -237,8 +241,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
         yield witness().poll(caller, poll);
       }
       case StoreRequest.Fetch(Want want) -> completedFuture(witness().fetch(want));
-      case StoreRequest.Hand(List<Page> pages) -> {
-        witness().handed.keep(pages);
+      case StoreRequest.Hand(List<Page> pages, long owed) -> {
+        witness().handed.keep(pages, owed);
         yield completedFuture(Done.DONE);
       }
       case StoreRequest.Report() -> replica.barrier().thenApply(_ -> witness().report(caller));
@@ -528,7 +532,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
         () ->
             Feature.NOTICES_EVERYWHERE.isOnAt(state.level())
                 && !ceiling.hasDiverged()
-                && state.mirror.known() >= markIndex
+                && state.mirror.outlined() >= markIndex
                 && lines.stream().noneMatch(it -> state.mirror.outlook().moves(it, markIndex()));
     return progress
         .await(() -> markIndex() >= markIndex || noticed.getAsBoolean(), CATCH_UP_MS)
@@ -537,7 +541,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
 
   private CompletableFuture<Void> knowing(long index) {
     return progress
-        .await(() -> state.mirror.known() >= index, CATCH_UP_MS)
+        .await(() -> state.mirror.outlined() >= index, CATCH_UP_MS)
         .thenCompose(knows -> knows ? completedFuture(null) : failedFuture(behind()));
   }
 
@@ -557,7 +561,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
                             it ->
                                 markIndex <= state.mirror.index()
                                     || !it.refusal().equals(Optional.of(Refusal.NO_LOGIN)))
-                        .filter(_ -> !state.isMisnamed(line, markIndex)))
+                        .filter(_ -> !state.isMisnamed(line, markIndex))
+                        .filter(_ -> !state.knowledge().doubts(line.user(), line.device())))
             .toList());
   }
 

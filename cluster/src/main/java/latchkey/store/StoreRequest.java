@@ -37,6 +37,7 @@ sealed interface StoreRequest {
    * @param known the follower's {@link latchkey.feed.Mirror#known}
    * @param found what a server has fetched while the witness was silent. See {@link Lookout}
    * @param held the follower needs no delta up to this index sent again. See {@link Arrears}
+   * @param outlined the follower's {@link latchkey.feed.Mirror#outlined}
    */
   record Poll(
       long markIndex,
@@ -48,7 +49,8 @@ sealed interface StoreRequest {
       @Since(5) long entryMs,
       @Since(5) long known,
       @Since(6) List<Page> found,
-      @Since(6) long held)
+      @Since(6) long held,
+      @Since(6) long outlined)
       implements StoreRequest {}
 
   /** Gives {@link Fetched}. Any member answers: what it has applied is committed. */
@@ -159,7 +161,7 @@ sealed interface StoreRequest {
 
   /** Gives {@link Done}. From a directory member, to any member of a witness. */
   @Since(6)
-  record Hand(List<Page> pages) implements StoreRequest {}
+  record Hand(List<Page> pages, long owed) implements StoreRequest {}
 
   /** Gives {@link Done}, once the sender answers no more for the step that began at this index. */
   @Since(6)

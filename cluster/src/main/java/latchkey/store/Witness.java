@@ -3,6 +3,7 @@ package latchkey.store;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +15,7 @@ import latchkey.consensus.Replica;
 import latchkey.consensus.Surroundings;
 import latchkey.directory.Uptake;
 import latchkey.feed.Fetched;
+import latchkey.feed.Page;
 import latchkey.feed.Publisher;
 import latchkey.feed.View;
 import latchkey.feed.Want;
@@ -82,6 +84,7 @@ final class Witness {
             replica,
             state,
             publisher,
+            handed,
             progress,
             () -> confirmationAgeMs() > ceilingMs / 2,
             this::uptake,
@@ -123,7 +126,8 @@ final class Witness {
     }
     strain.heard(caller, poll.strain(), poll.standing().serves(), arrivedAtMs);
     long held = Math.max(poll.markIndex(), poll.held());
-    boolean behind = held < state.mirror.index() || lacksNotices(caller, poll);
+    boolean behind =
+        held < state.mirror.index() || lacksNotices(caller, poll) || !outlinesFor(poll).isEmpty();
     boolean eager =
         !poll.patient() && rounds.leaseEndMs() - arrivedAtMs > Follower.COMFORTABLE_LEASE_MS;
     long seen = newsCount();
@@ -161,10 +165,11 @@ final class Witness {
                     notes.containsKey(caller.id()),
                     state.outages.lastEntryMs(),
                     lacksNotices(caller, poll)
-                        ? Optional.of(state.mirror.outlook().after(poll.known()))
+                        ? Optional.of(state.mirror.noticed().after(poll.known()))
                         : Optional.empty(),
                     state.closedAtMs(),
-                    mayCatchUp()));
+                    mayCatchUp(),
+                    outlinesFor(poll)));
   }
 
   private boolean mayCatchUp() {
@@ -174,7 +179,7 @@ final class Witness {
   }
 
   /** A server that has no lease holds no writer back. */
-  private Uptake uptake() {
+  private Uptake uptake(boolean needsAnOutline) {
     long sinceMs = loop.monotonicMs() - Renewal.LEASE_MS;
     LongSummaryStatistics current =
         servers.values().stream()
@@ -186,7 +191,9 @@ final class Witness {
         view.index(),
         view.chain(),
         Math.min(view.index(), current.getMin()),
-        (int) current.getCount());
+        (int) current.getCount(),
+        handed.outlined(),
+        needsAnOutline);
   }
 
   /**
@@ -206,7 +213,10 @@ final class Witness {
         caller.kind() == Identity.Kind.SERVER
             && poll.locksHeard() == 0
             && !state.localLocks().all().isEmpty();
-    return untold || (poll.known() == 0 && !state.mirror.outlook().isEmpty()) || mayOweMarks()
+    boolean deaf =
+        (poll.known() == 0 && !state.mirror.outlook().isEmpty())
+            || (poll.outlined() == 0 && state.mirror.outlined() > state.mirror.known());
+    return untold || deaf || mayOweMarks()
         ? Long.MIN_VALUE / 2
         : Math.min(rounds.leaseEndMs(), replica.ledAtMs() + LocalLock.LIST_HOLDS_MS);
   }
@@ -219,7 +229,7 @@ final class Witness {
     long listenedMs =
         Math.max(loop.monotonicMs() - ledSinceMs, replica.nowMs() - state.outages.restartedAtMs());
     return !rounds.isLeaseConfirmed()
-        && (state.mirror.known() < state.owedIndex()
+        && (state.mirror.outlined() < state.owedIndex()
             || (state.mayLackMarks() && listenedMs < RegionReport.Server.SILENT_MS));
   }
 
@@ -227,9 +237,13 @@ final class Witness {
   private boolean lacksNotices(Identity caller, StoreRequest.Poll poll) {
     return (caller.kind() == Identity.Kind.SERVER
             || Feature.NOTICES_EVERYWHERE.isOnAt(state.level()))
-        && !state.mirror.outlook().isEmpty()
+        && !state.mirror.noticed().isEmpty()
         && poll.known() != 0
         && poll.known() < state.mirror.known();
+  }
+
+  private List<Page.Outlined> outlinesFor(StoreRequest.Poll poll) {
+    return poll.outlined() == 0 ? List.of() : state.mirror.outlinesAfter(poll.outlined());
   }
 
   private boolean lacksLocks(Identity caller, StoreRequest.Poll poll) {
@@ -314,6 +328,10 @@ final class Witness {
 
   /** Rises with each new delta, finished round and change of leader. */
   private long newsCount() {
-    return state.mirror.index() + state.mirror.known() + rounds.finished() + replica.reign();
+    return state.mirror.index()
+        + state.mirror.known()
+        + state.mirror.outlined()
+        + rounds.finished()
+        + replica.reign();
   }
 }

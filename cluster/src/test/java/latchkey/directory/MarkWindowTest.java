@@ -64,7 +64,7 @@ class MarkWindowTest {
   }
 
   private void hear(String region, long served, int servers) {
-    window.heard(region, new Uptake(index, 0, served, servers));
+    window.heard(region, new Uptake(index, 0, served, servers, index, false));
   }
 
   private CompletableFuture<Decision> save(int request) {

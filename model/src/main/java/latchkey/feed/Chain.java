@@ -24,7 +24,7 @@ public final class Chain {
     return ByteBuffer.wrap(hash.digest(delta)).getLong() | 1;
   }
 
-  static boolean differ(long one, long other) {
+  public static boolean differ(long one, long other) {
     return one != UNKNOWN && other != UNKNOWN && one != other;
   }
 }

@@ -21,7 +21,7 @@ public record Knowledge(LocalLocks localLocks, Outlook outlook, View view) {
     return outlook.reach() <= view.index();
   }
 
-  /** Up to this index, every mark is known. */
+  /** Up to this index, every mark is known, or its subject is in doubt. */
   public long index() {
     return Math.max(outlook.reach(), view.index());
   }
@@ -36,7 +36,7 @@ public record Knowledge(LocalLocks localLocks, Outlook outlook, View view) {
     return outlook.estateOver(view);
   }
 
-  /** A notice of a move, or one from below level 6, does not say what becomes of that. */
+  /** A notice of a move, one from below level 6, or an outline may not say what becomes of that. */
   public boolean hasNoFallback(Device device) {
     Device now = estate().devices().get(device.name());
     return device.noFallback()
@@ -44,6 +44,7 @@ public record Knowledge(LocalLocks localLocks, Outlook outlook, View view) {
         && now.noFallback()
         && (isWhole()
             || (Feature.NOTICES_EVERYWHERE.isOnAt(view.level())
+                && !outlook.isOutlined()
                 && !outlook.movesAnyBoxOf(now, view.index())));
   }
 
@@ -63,7 +64,7 @@ public record Knowledge(LocalLocks localLocks, Outlook outlook, View view) {
         : orAhead(view.againstUse(signIn, nowMs), signIn);
   }
 
-  /** The saved mark that has killed this sign-in, or null. */
+  /** The saved mark that has killed this sign-in, or that one may have; or null. */
   public @Nullable Refusal markOn(SignIn signIn) {
     return orAhead(view.marks().against(signIn), signIn);
   }
@@ -73,11 +74,17 @@ public record Knowledge(LocalLocks localLocks, Outlook outlook, View view) {
     return Math.max(view.index(), outlook.marks().newestOnSignIns(principal));
   }
 
-  /** The lock, saved or local, that keeps the principal from the device; or null. */
+  /** Whether an outline says that something may have been taken from the two, but not what. */
+  public boolean doubts(String principal, String device) {
+    return outlook.doubts(principal, device, view);
+  }
+
+  /** The lock, saved or local, that keeps the principal from the device, or a doubt; or null. */
   public @Nullable Refusal lockOn(String principal, String device) {
     Refusal lock = localLocks.against(principal, device);
     lock = lock != null ? lock : lockIn(outlook.marks(), principal, device);
-    return lock != null ? lock : lockIn(view.marks(), principal, device);
+    lock = lock != null ? lock : lockIn(view.marks(), principal, device);
+    return lock == null && doubts(principal, device) ? Refusal.NO_LEASE : lock;
   }
 
   public boolean isLocked(String principal) {
@@ -97,7 +104,11 @@ public record Knowledge(LocalLocks localLocks, Outlook outlook, View view) {
   }
 
   private @Nullable Refusal orAhead(@Nullable Refusal byTheView, SignIn signIn) {
-    return byTheView != null || outlook.isEmpty() ? byTheView : outlook.marks().against(signIn);
+    if (byTheView != null || outlook.isEmpty()) {
+      return byTheView;
+    }
+    Refusal refusal = outlook.marks().against(signIn);
+    return refusal == null && outlook.doubts(signIn.principal(), view) ? Refusal.NO_LEASE : refusal;
   }
 
   private static @Nullable Refusal lockIn(Marks marks, String principal, String device) {

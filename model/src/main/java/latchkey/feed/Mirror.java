@@ -34,6 +34,8 @@ public final class Mirror {
 
   private static final Codec<Page.Ahead> AHEAD = Codec.of(Page.Ahead.class);
 
+  private static final Codec<Page.Outlined> OUTLINES = Codec.of(Page.Outlined.class);
+
   private final Touches touches = new Touches();
   private final Drafts drafts = new Drafts();
   private final List<Listener> listeners = new ArrayList<>();
@@ -44,7 +46,15 @@ public final class Mirror {
 
   private Image.@Nullable Assembly assembly;
   private volatile View view = View.EMPTY;
+
+  /** Those that reach beyond the notices, in their order. */
+  private final List<Page.Outlined> outlines = new ArrayList<>();
+
+  private volatile Outlook noticed = Outlook.NONE;
+
+  /** The notices, and then the outlines. */
   private volatile Outlook outlook = Outlook.NONE;
+
   private @Nullable Notices notices;
 
   public Mirror() {
@@ -78,14 +88,29 @@ public final class Mirror {
     return new Knowledge(localLocks, outlook, view);
   }
 
-  /** Up to this index, every mark is in the view or in the outlook. */
+  /** The outlook without its outlines. */
+  public Outlook noticed() {
+    return noticed;
+  }
+
+  /** Up to this index, every mark is in the view or in the notices. */
   public long known() {
+    return Math.max(noticed.reach(), index());
+  }
+
+  /** Up to this index, every mark is enforced, if only by a doubt. A lease may rest on that. */
+  public long outlined() {
     return Math.max(outlook.reach(), index());
+  }
+
+  /** For a follower that has outlines or better up to this index, and all the notices. */
+  public List<Page.Outlined> outlinesAfter(long index) {
+    return outlines.stream().filter(it -> it.reach() > index).toList();
   }
 
   /** The chain at {@link #known}. */
   public long knownChain() {
-    return outlook.isEmpty() ? view.chain() : outlook.chain();
+    return noticed.isEmpty() ? view.chain() : noticed.chain();
   }
 
   public View view() {
@@ -168,7 +193,14 @@ public final class Mirror {
       case Page.Part part -> collect(part);
       case Page.Ahead ahead -> {
         if (ahead.after() <= known() && known() < ahead.reach()) {
-          outlook = new Outlook(outlook, ahead, known());
+          noticed = noticed.with(ahead, known());
+          layOutlines();
+        }
+      }
+      case Page.Outlined more -> {
+        if (more.after() <= outlined() && outlined() < more.reach()) {
+          outlines.add(more);
+          outlook = outlook.with(more, outlined());
         }
       }
     }
@@ -252,19 +284,39 @@ public final class Mirror {
 
   private void moveTo(View next) {
     view = next;
+    if (noticed.reach() <= next.index()) {
+      noticed = Outlook.NONE;
+    }
+    outlines.removeIf(it -> it.reach() <= next.index());
     if (outlook.reach() <= next.index()) {
-      outlook = Outlook.NONE;
+      layOutlines();
     }
   }
 
+  private void layOutlines() {
+    outlines.removeIf(it -> it.reach() <= known());
+    Outlook laid = noticed;
+    for (Page.Outlined page : outlines) {
+      laid = laid.with(page, Math.max(laid.reach(), index()));
+    }
+    outlook = laid;
+  }
+
   public FrozenPart freezeOutlook() {
-    return FrozenPart.of(AHEAD, outlook.isEmpty() ? List.of() : List.of(outlook.after(index())));
+    return FrozenPart.all(
+        FrozenPart.of(AHEAD, noticed.isEmpty() ? List.of() : List.of(noticed.after(index()))),
+        FrozenPart.of(OUTLINES, outlinesAfter(known())).onlyWith(Feature.NOTICES_EVERYWHERE));
   }
 
   /** After {@link #restore}. */
   public void restoreOutlook(DataInputStream in) throws IOException {
-    outlook = Outlook.NONE;
+    noticed = Outlook.NONE;
+    outlines.clear();
+    layOutlines();
     AHEAD.readAll(in).forEach(this::accept);
+    if (Feature.NOTICES_EVERYWHERE.isOnAt(level())) {
+      OUTLINES.readAll(in).forEach(this::accept);
+    }
   }
 
   /**

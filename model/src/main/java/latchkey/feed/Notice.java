@@ -50,7 +50,12 @@ public record Notice(
     return !rules.isEmpty() || !regrouped.isEmpty();
   }
 
+  /** How many records and addresses it tells of, beside its marks. */
+  int names() {
+    return rules.size() + regrouped.size() + moved.size() + taken.size();
+  }
+
   boolean isEmpty() {
-    return marks.isEmpty() && moved.isEmpty() && taken.isEmpty() && !changesRights();
+    return marks.isEmpty() && names() == 0;
   }
 }

@@ -69,10 +69,6 @@ final class NoticeDraft {
     return whole;
   }
 
-  int size() {
-    return rules.size() + regrouped.size() + moved.size() + taken.size() + widened.size();
-  }
-
   /** A device that the change marks is also one that it moves, which is shorter to say. */
   Notice done(View before, View after, List<Mark> implied) {
     widened.stream()

@@ -30,8 +30,22 @@ public final class Notices {
 
   private static final Codec<Notice> CODEC = Codec.of(Notice.class);
 
-  /** A notice, with the chain and the bytes saved up to the view before it. */
-  private record Kept(long chain, long saved, byte[] notice) {}
+  /** An outline tells notices whole, with what they give, until they come to this much. */
+  private static final int WHOLE_BYTES = 4 << 10;
+
+  /**
+   * A notice, with the chain and the bytes saved up to the view before it.
+   *
+   * @param notice null if it is too long
+   * @param losses its {@link Outline#lossesOf}, or null if it has only marks
+   */
+  private record Kept(long chain, long saved, byte @Nullable [] notice, byte @Nullable [] losses) {
+    int bytes() {
+      return BYTES_PER_NOTICE
+          + (notice == null ? 0 : notice.length)
+          + (losses == null ? 0 : losses.length);
+    }
+  }
 
   private final NavigableMap<Long, Kept> kept = new TreeMap<>();
   private final Map<Long, NoticeDraft> drafts = new HashMap<>();
@@ -63,7 +77,7 @@ public final class Notices {
     }
     long reach = index;
     for (int bytes = 0;
-        next != null && bytes < Publisher.PAGE_BYTES;
+        next != null && next.notice() != null && bytes < Publisher.PAGE_BYTES;
         next = kept.get(++reach + 1)) {
       if (next.notice().length > 0) {
         notices.add(CODEC.decode(next.notice()));
@@ -71,6 +85,32 @@ public final class Notices {
       }
     }
     return new Page.Ahead(index, reach, next == null ? chain : next.chain(), notices);
+  }
+
+  /** That of this member's view at the index, if it has the notice that follows. */
+  public long chainAt(long index) {
+    Kept next = kept.get(index + 1);
+    return next == null ? Chain.UNKNOWN : next.chain();
+  }
+
+  /** The outline of the next deltas after this index. It reaches no further if they have none. */
+  public Page.Outlined outlineAfter(long index, int level) {
+    var draft = new OutlineDraft();
+    int wholeBytes = 0;
+    long reach = index;
+    for (Kept next = kept.get(index + 1);
+        next != null && !draft.isFull();
+        next = kept.get(++reach + 1)) {
+      byte[] notice = next.notice();
+      byte[] losses = next.losses();
+      if (losses != null && (notice == null || wholeBytes + notice.length > WHOLE_BYTES)) {
+        draft.add(Outline.CODEC.decode(losses));
+      } else if (notice != null && notice.length > 0) {
+        wholeBytes += losses == null ? 0 : notice.length;
+        draft.add(Outline.wholeOf(CODEC.decode(notice)));
+      }
+    }
+    return Page.Outlined.of(index, reach, draft.done(), level);
   }
 
   void stepped(View before, View after, List<Mark> marks, byte[] delta) {
@@ -83,14 +123,19 @@ public final class Notices {
       forget();
       return;
     }
-    byte[] bytes = notice.isEmpty() ? new byte[0] : CODEC.encode(notice);
-    kept.put(after.index(), new Kept(before.chain(), saved, bytes));
+    byte[] bytes =
+        notice.names() > MOST_NAMES ? null : notice.isEmpty() ? new byte[0] : CODEC.encode(notice);
+    byte[] losses =
+        notice.names() == 0
+            ? null
+            : Outline.CODEC.encode(Outline.lossesOf(notice, before.estate()));
+    var entry = new Kept(before.chain(), saved, bytes, losses);
+    kept.put(after.index(), entry);
     chain = after.chain();
-    saved += Math.max(0, delta.length - bytes.length);
-    keptBytes += bytes.length + BYTES_PER_NOTICE;
+    saved += bytes == null ? 0 : Math.max(0, delta.length - bytes.length);
+    keptBytes += entry.bytes();
     while (keptBytes > KEPT_BYTES) {
-      keptBytes -=
-          requireNonNull(kept.pollFirstEntry()).getValue().notice().length + BYTES_PER_NOTICE;
+      keptBytes -= requireNonNull(kept.pollFirstEntry()).getValue().bytes();
     }
   }
 
@@ -136,6 +181,6 @@ public final class Notices {
 
   private static @Nullable Notice finish(
       NoticeDraft draft, View before, View after, List<Mark> marks) {
-    return draft.isWhole() && draft.size() <= MOST_NAMES ? draft.done(before, after, marks) : null;
+    return draft.isWhole() ? draft.done(before, after, marks) : null;
   }
 }

@@ -18,8 +18,8 @@ import latchkey.model.Table;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a mirror knows, by their {@link Notice}s, of the deltas that it has yet to get. Immutable,
- * and safe to share between threads.
+ * What a mirror knows, by their {@link Notice}s and {@link Outline}s, of the deltas that it has yet
+ * to get. Immutable, and safe to share between threads.
  */
 public final class Outlook {
   public static final Outlook NONE = new Outlook();
@@ -36,6 +36,9 @@ public final class Outlook {
   private final Set<Integer> takenLengths = new HashSet<>();
   private final Overlays overlays;
 
+  /** Null unless some of it is from outlines. */
+  private final @Nullable Doubts doubts;
+
   private Outlook() {
     all = new Page.Ahead(0, 0, Chain.UNKNOWN, List.of());
     marks = Marks.NONE;
@@ -44,10 +47,26 @@ public final class Outlook {
     movedAt = Table.empty();
     takenAt = Table.empty();
     overlays = new Overlays();
+    doubts = null;
   }
 
   /** Adds what the page says beyond the index up to which the mirror knows the history. */
-  Outlook(Outlook old, Page.Ahead page, long known) {
+  Outlook with(Page.Ahead page, long known) {
+    return new Outlook(this, page, known, null);
+  }
+
+  /** The same for an outline, which no notice may follow. */
+  Outlook with(Page.Outlined page, long known) {
+    Outline outline = page.outline();
+    return new Outlook(
+        this,
+        new Page.Ahead(page.after(), page.reach(), Chain.UNKNOWN, outline.notices()),
+        known,
+        requireNonNullElse(doubts, Doubts.NONE).with(outline.doubts(), page.reach()));
+  }
+
+  private Outlook(Outlook old, Page.Ahead page, long known, @Nullable Doubts doubts) {
+    this.doubts = doubts;
     var notices = new ArrayList<>(old.all.notices());
     Marks more = old.marks;
     var byPrincipal = old.principals.edit();
@@ -84,11 +103,30 @@ public final class Outlook {
     devices = byDevice.done();
     movedAt = moved.done();
     takenAt = taken.done();
-    overlays = old.isEmpty() ? new Overlays() : old.overlays;
+    overlays =
+        old.isEmpty() || old.isOutlined() != (doubts != null) ? new Overlays() : old.overlays;
   }
 
   public boolean isEmpty() {
     return reach() == 0;
+  }
+
+  /** Whether it may lack some of what the deltas give, and of what they change besides. */
+  boolean isOutlined() {
+    return doubts != null;
+  }
+
+  /** Whether nothing may be granted to the principal until more is known. */
+  boolean doubts(String principal, View view) {
+    return doubts != null && doubts.hitPrincipal(principal, view.index());
+  }
+
+  /** Whether nothing may be granted to the principal on the device until more is known. */
+  public boolean doubts(String principal, String device, View view) {
+    return doubts(principal, view)
+        || (doubts != null
+            && doubts.areAnyOnDevices()
+            && doubts.hitDevice(device, estateOver(view), view.index()));
   }
 
   /** Only those that came ahead. A credential is dead if these or the view's say so. */
@@ -106,7 +144,8 @@ public final class Outlook {
     return !isEmpty()
         && (isAfter(principals.get(line.user()), allowedFor)
             || namesOf(line, view).anyMatch(it -> isAfter(devices.get(it), allowedFor))
-            || moves(line, 0));
+            || moves(line, 0)
+            || doubts(line.user(), line.device(), view));
   }
 
   /** Whether a later delta moves the device. Which logins that ends, only the delta can show. */

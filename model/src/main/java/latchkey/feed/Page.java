@@ -33,4 +33,17 @@ public sealed interface Page {
    */
   @Since(5)
   record Ahead(long after, long reach, long chain, List<Notice> notices) implements Page {}
+
+  /** The {@link Outline} of the deltas from {@code after + 1} to {@code reach}. */
+  @Since(6)
+  record Outlined(long after, long reach, int level, byte[] deflated) implements Page {
+    static Outlined of(long after, long reach, Outline outline, int level) {
+      byte[] plain = Outline.CODEC.encode(outline, level);
+      return new Outlined(after, reach, level, Deflation.deflate(plain));
+    }
+
+    Outline outline() {
+      return Outline.CODEC.decode(Deflation.inflate(deflated), level);
+    }
+  }
 }

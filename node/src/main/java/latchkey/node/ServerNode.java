@@ -131,7 +131,14 @@ public final class ServerNode {
     }
     var audit = new CountingAudit(log.writer, metrics);
     Broker broker =
-        Broker.start(node.around, keyring, audit, restoreMirror(), hashing(), () -> portsOpen);
+        Broker.start(
+            node.around,
+            keyring,
+            audit,
+            restoreMirror(),
+            snapshots.finds(),
+            hashing(),
+            () -> portsOpen);
     if (CROWDED) {
       broker.joinACrowd();
       node.link.dialSparingly();

@@ -27,6 +27,7 @@ import latchkey.model.LocalLocks;
 import latchkey.model.Settings;
 import latchkey.model.Standing;
 import latchkey.runtime.HealthLog;
+import latchkey.store.Finds;
 import latchkey.store.Follower;
 import latchkey.store.RegionReport;
 import latchkey.store.Renewal;
@@ -108,11 +109,12 @@ public final class Broker {
       Keyring keyring,
       Audit audit,
       Mirror mirror,
+      Finds finds,
       Hashing passwords,
       BooleanSupplier portsOpen) {
     var core = new Core(around, keyring, audit, mirror, portsOpen);
     var broker = new Broker(core, new LineCache(core), passwords, portsOpen, new Opening(core));
-    around.loop().execute(broker::follow);
+    around.loop().execute(() -> broker.follow(finds));
     return broker;
   }
 
@@ -367,10 +369,10 @@ public final class Broker {
     return portsOpen.getAsBoolean() && keyFit.fits() ? core.lease.standing() : Standing.UNSURE;
   }
 
-  private void follow() {
+  private void follow(Finds finds) {
     var wellness = new Wellness(core.loop, core.lease, core.mirror, keyFit::fits);
     wellness.writeTo(new HealthLog(core.loop, core.around.self().id()));
-    new Follower(core.around, core.witness, core.mirror, new Leaseholder(wellness)).start();
+    new Follower(core.around, core.witness, core.mirror, finds, new Leaseholder(wellness)).start();
     opening.watch();
     core.depositors.start();
   }

@@ -89,10 +89,14 @@ final class Foresight {
     return knowledge.get().estate();
   }
 
-  /** Whether nothing may be decided for the line until the edit that moves its box has come. */
+  /**
+   * Whether nothing may be decided for the line until an edit that moves its box, or a change that
+   * puts it in doubt, has come.
+   */
   boolean awaits(Line line) {
     Knowledge known = knowledge.get();
-    return known.outlook().moves(line, coveredIndex(known));
+    return known.outlook().moves(line, coveredIndex(known))
+        || known.doubts(line.user(), line.device());
   }
 
   /** The same for a whole device. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import latchkey.model.Device;
@@ -46,13 +47,14 @@ final class Naming {
   }
 
   /**
-   * A request that is refused because the record or the feature level has changed is made again, if
-   * this server learns of that within that time.
+   * A request that is refused because the record or the feature level has changed, or because its
+   * line is in doubt, is made again if this server learns more within that time.
    */
   <T> CompletableFuture<T> ask(
       Asker asker, long withinMs, Function<Asker, CompletableFuture<T>> request) {
     return retrying(
         estate -> estate.deviceAt(asker.address()),
+        () -> core.knowledge().doubts(asker.line().user(), asker.line().device()),
         core.loop.monotonicMs() + withinMs,
         () -> {
           Device record = core.view().estate().deviceAt(asker.address());
@@ -84,8 +86,17 @@ final class Naming {
   /** The same as {@link #ask}, for an attempt that finds its record by itself. */
   <T> CompletableFuture<T> retrying(
       Finder finder, long untilMs, Supplier<CompletableFuture<T>> attempt) {
+    return retrying(finder, () -> false, untilMs, attempt);
+  }
+
+  private <T> CompletableFuture<T> retrying(
+      Finder finder,
+      BooleanSupplier inDoubt,
+      long untilMs,
+      Supplier<CompletableFuture<T>> attempt) {
     Owner owner = ownerBy(finder);
     int level = core.mirror.level();
+    boolean beganInDoubt = inDoubt.getAsBoolean();
     return attempt
         .get()
         .exceptionallyCompose(
@@ -94,19 +105,25 @@ final class Naming {
               if (refused == null || refused.refusal() != Refusal.NO_STORE) {
                 return failedFuture(failure);
               }
+              boolean wasInDoubt = beganInDoubt || inDoubt.getAsBoolean();
               long waitMs = owner == null ? 0 : untilMs - core.loop.monotonicMs();
               return core.loop
                   .call(
                       () ->
                           core.progress.await(
-                              () -> hasChanged(finder, owner) || core.mirror.level() != level,
+                              () ->
+                                  hasChanged(finder, owner)
+                                      || core.mirror.level() != level
+                                      || (wasInDoubt && !inDoubt.getAsBoolean()),
                               waitMs))
                   .thenComposeAsync(
                       changed -> {
                         long leftMs = untilMs - core.loop.monotonicMs();
                         return changed && leftMs > 0
                             ? core.failingAfter(
-                                leftMs, Refusal.NO_STORE, retrying(finder, untilMs, attempt))
+                                leftMs,
+                                Refusal.NO_STORE,
+                                retrying(finder, inDoubt, untilMs, attempt))
                             : failedFuture(failure);
                       },
                       core.loop);

@@ -76,7 +76,8 @@ class WellnessTest {
             0,
             Optional.empty(),
             0,
-            false),
+            false,
+            List.of()),
         loop.monotonicMs());
     wellness.renewed();
   }

@@ -45,6 +45,7 @@ import latchkey.server.Hashing;
 import latchkey.server.audit.AuditWriter;
 import latchkey.server.metrics.MemberMetrics;
 import latchkey.server.metrics.UpkeepMetrics;
+import latchkey.store.Finds;
 import latchkey.store.ServerNote;
 import latchkey.wire.Release;
 
@@ -121,6 +122,7 @@ public final class IdleCrowdBenchmark {
             config.keys().keyring(),
             AuditWriter.discarding(self.id(), loop),
             Mirror.ofServer(),
+            Finds.NOWHERE,
             new Hashing(Runnable::run, Sodium::argon2id),
             () -> true);
     broker.report(() -> new ServerNote(Release.NAME, false, List.of()));

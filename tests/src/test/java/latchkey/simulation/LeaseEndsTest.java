@@ -7,27 +7,23 @@ import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.DEPLOY;
 import static latchkey.simulation.world.Population.MONITOR;
 import static latchkey.simulation.world.Population.ROUTER;
 import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import latchkey.model.Mark;
 import latchkey.model.Standing;
-import latchkey.model.Subject;
-import latchkey.model.Target;
-import latchkey.simulation.world.Desk;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
-import latchkey.testing.KnownIssue;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** P6 where a lease is about to end, or has been outlived unnoticed. */
 class LeaseEndsTest {
@@ -84,7 +80,8 @@ class LeaseEndsTest {
     logIn(seed);
     world.directory().get(WEST.number()).kill();
     cutOff();
-    revokeSignIns(4000);
+    LateRegionTest.floodOfStrangers(world);
+    WEST.others().forEach(far -> world.network().setBulkRate(far.number(), WEST.number(), 1));
     world.witness(WEST).forEach(it -> it.machine().setLosesBulk(_ -> true));
 
     world.heal();
@@ -145,75 +142,19 @@ class LeaseEndsTest {
     assertOnlyTheGoodShellRuns(good);
   }
 
-  @InWorlds
-  void aCutExcusesNoMarkThatWasOverdueBeforeIt(long seed) {
-    fallBehindAndCut(seed, ofSeconds(4));
-
-    world.leaderOf(world.witness(WEST)).restart();
-    world.runFor(ofSeconds(15));
-    assertThat(shell.run(COMMAND)).isEqualTo(NO_LEASE);
-
-    world.witness(WEST).forEach(it -> it.machine().setLosesBulk(_ -> false));
-    world.heal();
-    world.runFor(ofSeconds(10));
-    cutOff();
-  }
-
-  @InWorlds
-  void butARegionThatIsCutBeforeTheDeadlineServes(long seed) {
-    fallBehindAndCut(seed, ofSeconds(1));
-
-    assertThat(shell.run(COMMAND)).isEqualTo(PERMITTED);
-  }
-
-  private void fallBehindAndCut(long seed, Duration behind) {
-    logIn(seed);
-    world.runFor(ofSeconds(15));
-    world.witness(WEST).forEach(it -> it.machine().setLosesBulk(_ -> true));
-    revokeSignIns(4000);
-    world.runFor(behind);
-    world.directory().get(WEST.number()).kill();
-    world.cutOff(WEST);
-    world.runFor(ofSeconds(15));
-  }
-
-  @KnownIssue
-  @Test
-  void marksHoldTooBehindALargeChangeWhileAllStoodStill() {
-    logIn(1);
-    world.runFor(ofSeconds(3));
-    world.nodes(WEST).forEach(it -> it.process().pause());
-    world.runFor(ofSeconds(6));
-    revokeSignIns(4000);
-
-    revokeAndCut();
-
-    assertThat(shell.run(COMMAND)).isNotEqualTo(PERMITTED);
-    world.runFor(ofSeconds(6));
-    assertThat(shell.run(COMMAND)).isNotEqualTo(PERMITTED);
-  }
-
-  @KnownIssue
-  @Test
-  void andIfTheMembersWereDownAndTheServersRestart() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8})
+  void andIfTheMembersWereDownAndTheServersRestart(int floodsAhead) {
     logIn(1);
     Shell good = world.region(WEST).logIn(MONITOR, ROUTER);
     world.nodes(WEST).stream().filter(Member.class::isInstance).forEach(Node::kill);
+    IntStream.range(0, floodsAhead).forEach(flood -> LateRegionTest.flood(world, DEPLOY, flood));
 
     revokeAndCut();
     world.nodes(WEST).stream().filter(Server.class::isInstance).forEach(Node::kill);
     world.nodes(WEST).forEach(Node::start);
 
     assertOnlyTheGoodShellRuns(good);
-  }
-
-  /** So many are too large to come unasked. */
-  private void revokeSignIns(int count) {
-    Target[] targets =
-        IntStream.range(0, count)
-            .mapToObj(n -> new Target.One(new Subject(Subject.Kind.SIGN_IN, MONITOR, "", n + 1)))
-            .toArray(Target[]::new);
-    new Desk(world.region(EAST).server()).mark("flood", Mark.Kind.REVOKE, targets).awaitYes();
   }
 
   private void revokeAndCut() {

@@ -26,7 +26,7 @@ public record Seal(Keyring keyring, String cluster, String region) {
   private static final int MAX_PAGE_BYTES = 16 << 20;
   private static final int LINK_BYTES = 16;
 
-  void write(Span span, int level, Iterator<? extends Page> pages, OutputStream stream)
+  void write(String name, int level, Iterator<? extends Page> pages, OutputStream stream)
       throws IOException {
     var out = new DataOutputStream(stream);
     out.writeInt(MAGIC);
@@ -37,7 +37,7 @@ public record Seal(Keyring keyring, String cluster, String region) {
           keyring
               .sealAfresh(
                   Purpose.SNAPSHOT,
-                  context(span, level, link),
+                  context(name, level, link),
                   Page.CODEC.encode(pages.next(), level))
               .array();
       out.writeInt(sealed.length);
@@ -48,7 +48,7 @@ public record Seal(Keyring keyring, String cluster, String region) {
   }
 
   /** Hands on each page that opens, and throws at the first that does not. */
-  void read(Span span, InputStream stream, Consumer<Page> pages) throws IOException {
+  void read(String name, InputStream stream, Consumer<Page> pages) throws IOException {
     var in = new DataInputStream(stream);
     if (in.readInt() != MAGIC) {
       throw new IOException("it is not a snapshot");
@@ -67,7 +67,7 @@ public record Seal(Keyring keyring, String cluster, String region) {
       in.readFully(sealed);
       byte[] page =
           keyring
-              .open(Purpose.SNAPSHOT, context(span, level, link), new Bytes(sealed))
+              .open(Purpose.SNAPSHOT, context(name, level, link), new Bytes(sealed))
               .orElseThrow(
                   () ->
                       new IOException("it is damaged, renamed, or from another cluster or region"));
@@ -76,8 +76,8 @@ public record Seal(Keyring keyring, String cluster, String region) {
     }
   }
 
-  private String context(Span span, int level, String link) {
-    return String.join("\n", Integer.toString(level), cluster, region, span.name(), link);
+  private String context(String name, int level, String link) {
+    return String.join("\n", Integer.toString(level), cluster, region, name, link);
   }
 
   private static String linkFrom(byte[] sealed) {

@@ -22,6 +22,7 @@ import latchkey.feed.Page;
 import latchkey.feed.View;
 import latchkey.runtime.Loop;
 import latchkey.runtime.Series;
+import latchkey.store.Finds;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +44,7 @@ public final class Snapshots {
   private final Seal seal;
   private final Counter failures;
   private final Counter skipped;
+  private final FindsFile finds;
   private final Unwritten unwritten = new Unwritten();
   private final AtomicLong pagesRead = new AtomicLong();
   private volatile boolean writing;
@@ -51,6 +53,7 @@ public final class Snapshots {
   public Snapshots(Storage storage, Seal seal, PrometheusRegistry metrics) {
     this.storage = storage;
     this.seal = seal;
+    finds = new FindsFile(storage, seal, this::failed);
     failures =
         Series.counter(
             metrics, "latchkey_snapshot_failures_total", "Times that the snapshot folder failed.");
@@ -63,6 +66,7 @@ public final class Snapshots {
   public View restore() {
     View view = View.EMPTY;
     try {
+      finds.read();
       Union union = Union.of(storage, seal, pagesRead::incrementAndGet);
       view = union.view();
       LOG.info("snapshots reach mark index {}", view.index());
@@ -106,6 +110,7 @@ public final class Snapshots {
   public void follow(
       Mirror mirror, Loop loop, Duration interval, Executor writer, Rewrites rewrites) {
     mirror.listen(unwritten);
+    finds.writeOn(writer);
     loop.every(
         interval.toMillis(),
         () -> {
@@ -117,6 +122,11 @@ public final class Snapshots {
             writer.execute(() -> save(view, deltas, rewrites, cpuWasShort));
           }
         });
+  }
+
+  /** For use after {@link #restore} and {@link #follow}. */
+  public Finds finds() {
+    return finds;
   }
 
   private void save(View view, Page.Deltas deltas, Rewrites rewrites, boolean cpuWasShort) {
@@ -160,7 +170,7 @@ public final class Snapshots {
   }
 
   private void write(Span span, int level, Stream<? extends Page> pages) throws IOException {
-    storage.write(span.name(), out -> seal.write(span, level, pages.iterator(), out));
+    storage.write(span.name(), out -> seal.write(span.name(), level, pages.iterator(), out));
   }
 
   private void failed(IOException cause) {

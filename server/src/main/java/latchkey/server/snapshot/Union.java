@@ -64,7 +64,7 @@ public record Union(View view, Map<String, String> unopened, List<String> beyond
       Span span, Storage storage, Seal seal, Mirror mirror, Runnable onPage) {
     try (InputStream in = storage.open(span.name())) {
       seal.read(
-          span,
+          span.name(),
           in,
           page -> {
             mirror.accept(page);

@@ -90,7 +90,7 @@ public final class SnapshotFuzzer implements Target {
 
   private static byte[] sealed(Span span, List<? extends Page> pages) throws IOException {
     var out = new ByteArrayOutputStream();
-    SEAL.write(span, Level.NEWEST, pages.iterator(), out);
+    SEAL.write(span.name(), Level.NEWEST, pages.iterator(), out);
     return out.toByteArray();
   }
 }

@@ -44,6 +44,6 @@ class StoredSnapshotsTest {
 
   private static void write(Path folder, Span span, List<? extends Page> pages) throws IOException {
     new Folder(folder)
-        .write(span.name(), out -> SEAL.write(span, Level.NEWEST, pages.iterator(), out));
+        .write(span.name(), out -> SEAL.write(span.name(), Level.NEWEST, pages.iterator(), out));
   }
 }

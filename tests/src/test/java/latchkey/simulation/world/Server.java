@@ -98,6 +98,7 @@ public final class Server extends Node {
             Population.KEYRING,
             audit,
             mirror,
+            keeper.finds(),
             new Hashing(otherThread, (_, _, _, _, _) -> null),
             () -> true);
     tacacs = TacacsPort.of(broker);

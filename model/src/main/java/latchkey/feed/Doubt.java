@@ -1,0 +1,15 @@
+package latchkey.feed;
+
+/** Something of which an {@link Outline} says only that it may have lost access. */
+record Doubt(Kind kind, String name) {
+  enum Kind {
+    /** Some of its sign-ins or tokens have ended. */
+    PRINCIPAL,
+    /** It has lost a secret. */
+    DEVICE,
+    /** Some devices have left it. */
+    GROUP,
+    /** Some of its devices have moved, or have lost a secret. */
+    REGION
+  }
+}

@@ -1,0 +1,139 @@
+package latchkey.feed;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import latchkey.model.Account;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Estate;
+import latchkey.model.Grant;
+import latchkey.model.Prefix;
+import latchkey.model.Principal;
+import latchkey.wire.Codec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What some deltas take away, in far fewer bytes than their {@link Notice}s. What they only give
+ * may be left out, and what would be long is replaced by doubts. So whoever enforces the notices,
+ * and refuses what is in doubt, permits nothing that the deltas forbid.
+ */
+record Outline(List<Notice> notices, List<Doubt> doubts) {
+  static final Codec<Outline> CODEC = Codec.of(Outline.class);
+
+  /** More devices of one change are told by the groups that they leave, or by their names. */
+  private static final int MOST_REGROUPED = 100;
+
+  /** More devices of one change and one region are told by that region. */
+  private static final int MOST_NAMES = 2000;
+
+  /** A record that was left out has no enrolment, and what a new one ends is among the marks. */
+  static Outline wholeOf(Notice notice) {
+    List<Edit> rules = only(notice.rules(), it -> !(it instanceof Edit.PutEnrolment));
+    return new Outline(
+        List.of(
+            new Notice(
+                notice.index(),
+                notice.marks(),
+                rules,
+                notice.regrouped(),
+                notice.moved(),
+                notice.taken())),
+        List.of());
+  }
+
+  /** Only what this notice takes from that estate. */
+  static Outline lossesOf(Notice notice, Estate before) {
+    Set<Doubt> doubts = new LinkedHashSet<>();
+    Function<String, @Nullable Device> named = before.devices()::get;
+    List<Notice.Groups> leaving = only(notice.regrouped(), it -> !left(it, before).isEmpty());
+    List<Notice.Groups> rekeyed = only(notice.regrouped(), it -> !it.sealedSecrets().isEmpty());
+    Set<Notice.Groups> regrouped = new LinkedHashSet<>();
+    if (leaving.size() <= MOST_REGROUPED) {
+      regrouped.addAll(leaving);
+    } else {
+      leaving.forEach(
+          it -> left(it, before).forEach(group -> doubts.add(new Doubt(Doubt.Kind.GROUP, group))));
+    }
+    if (rekeyed.size() <= MOST_REGROUPED) {
+      regrouped.addAll(rekeyed);
+    } else {
+      fewInTheirRegions(rekeyed.stream().map(Notice.Groups::device).toList(), named, doubts)
+          .forEach(it -> doubts.add(new Doubt(Doubt.Kind.DEVICE, it)));
+    }
+    List<String> moved = fewInTheirRegions(notice.moved(), named, doubts);
+    List<Prefix> taken = fewInTheirRegions(notice.taken(), before::deviceAt, doubts);
+    List<Edit> rules = withoutGifts(notice.rules(), before);
+    var losses =
+        new Notice(notice.index(), notice.marks(), rules, List.copyOf(regrouped), moved, taken);
+    return new Outline(List.of(losses), List.copyOf(doubts));
+  }
+
+  private static List<String> left(Notice.Groups change, Estate before) {
+    Device old = before.devices().get(change.device());
+    return old == null ? List.of() : only(old.groups(), it -> !change.groups().contains(it));
+  }
+
+  /** The others' regions are put in doubt. */
+  private static <T> List<T> fewInTheirRegions(
+      List<T> all, Function<T, @Nullable Device> deviceOf, Set<Doubt> doubts) {
+    Function<T, String> regionOf =
+        it -> deviceOf.apply(it) instanceof Device device ? device.region() : "";
+    var few = new ArrayList<T>();
+    all.stream()
+        .collect(groupingBy(regionOf, TreeMap::new, toList()))
+        .forEach(
+            (region, own) -> {
+              if (own.size() <= MOST_NAMES || region.isEmpty()) {
+                few.addAll(own);
+              } else {
+                doubts.add(new Doubt(Doubt.Kind.REGION, region));
+              }
+            });
+    return few;
+  }
+
+  /** A record that the change edits twice keeps both edits, since the second may undo the first. */
+  private static List<Edit> withoutGifts(List<Edit> rules, Estate before) {
+    var kept = new ArrayList<Edit>();
+    Set<String> edited = new LinkedHashSet<>();
+    for (Edit edit : rules) {
+      boolean isAGift =
+          switch (edit) {
+            case Edit.PutEnrolment _ -> true;
+            case Edit.PutGrant(Grant grant) -> !before.policy().grants().containsKey(grant.name());
+            case Edit.PutPrincipal(Principal principal) ->
+                !edited.contains(principal.name()) && onlyGains(principal, before);
+            default -> false;
+          };
+      if (!isAGift) {
+        kept.add(edit);
+        if (edit instanceof Edit.PutPrincipal(Principal principal)) {
+          edited.add(principal.name());
+        }
+      }
+    }
+    return kept;
+  }
+
+  private static boolean onlyGains(Principal principal, Estate before) {
+    Account account = before.accounts().get(principal.name());
+    if (account == null) {
+      return true;
+    }
+    Principal old = account.principal();
+    return principal.groups().containsAll(old.groups())
+        && principal.with(old.groups(), principal.sso(), principal.synced()).equals(old);
+  }
+
+  private static <T> List<T> only(List<T> all, Predicate<T> wanted) {
+    return all.stream().filter(wanted).toList();
+  }
+}

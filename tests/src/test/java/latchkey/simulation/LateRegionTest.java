@@ -1,0 +1,312 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.NO_LEASE;
+import static latchkey.simulation.world.Outcome.NO_STORE;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.REVOKED;
+import static latchkey.simulation.world.Outcome.RULE;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.DEPLOY;
+import static latchkey.simulation.world.Population.GRANT;
+import static latchkey.simulation.world.Population.MONITOR;
+import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Population.SWITCH;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Grant;
+import latchkey.model.Mark;
+import latchkey.model.Platform;
+import latchkey.model.Prefix;
+import latchkey.model.Role;
+import latchkey.model.Subject;
+import latchkey.model.Target;
+import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Desk;
+import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A region that lacks changes at their deadline refuses whom they may hit, and nobody else. */
+class LateRegionTest {
+  private static final String COMMAND = "show version";
+
+  /** Why the changes do not arrive. */
+  enum Delay {
+    A_THIN_LINK,
+    A_STALL
+  }
+
+  private final World world = World.threeRegions(1);
+  private final Client west = world.region(WEST);
+  private final Client east = world.region(EAST);
+  private Shell good;
+
+  /** Revokes 4,000 sign-ins that nobody has. */
+  static void flood(World world, String principal, int number) {
+    var random = new SplittableRandom(number);
+    mark(
+        world,
+        "flood-" + number,
+        Stream.generate(() -> new Subject(Subject.Kind.SIGN_IN, principal, "", random.nextLong()))
+            .limit(4000));
+  }
+
+  /** Even the names of its owners are too large for a thin link. */
+  static void floodOfStrangers(World world) {
+    var random = new SplittableRandom(1);
+    mark(
+        world,
+        "strangers",
+        Stream.generate(() -> new Subject(Subject.Kind.SIGN_IN, "x" + hex(random), "", 1))
+            .limit(5000));
+  }
+
+  @BeforeEach
+  void logIn() {
+    good = west.logIn(BACKUP, ROUTER);
+    world.directory().get(WEST.number()).kill();
+    world.runFor(ofSeconds(15));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aFloodStopsOnlyItsOwnerAndAMarkBehindItHolds(Delay delay) {
+    var flooded = west.signIn(MONITOR);
+    Shell inDoubt = west.logIn(flooded, ROUTER);
+    Shell unspent = west.connect(flooded, ROUTER);
+    var signIn = west.signIn(DEPLOY);
+    Shell revoked = west.logIn(signIn, ROUTER);
+    Shell sibling = west.logIn(signIn, ROUTER);
+    assertThat(inDoubt.run(COMMAND)).isEqualTo(PERMITTED);
+
+    cutBehind(
+        delay,
+        () -> {
+          flood(world, MONITOR, 0);
+          assertThat(east.revoke(revoked)).isEqualTo(SAVED);
+        });
+
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+    assertThat(unspent.redeem()).isEqualTo(NO_LEASE);
+    restartTheRegionFromOneAnother();
+    assertThat(revoked.run(COMMAND)).isEqualTo(REVOKED);
+    assertThat(sibling.run(COMMAND)).isEqualTo(PERMITTED);
+    assertThat(west.logIn(BACKUP, SWITCH).run(COMMAND)).isEqualTo(PERMITTED);
+    assertThat(inDoubt.run(COMMAND)).isEqualTo(NO_STORE);
+    assertThat(west.tryMint(flooded, ROUTER)).isEqualTo(NO_LEASE);
+    assertThat(west.trySignIn(MONITOR)).isEqualTo(NO_LEASE);
+
+    mendEverything();
+    assertThat(inDoubt.run(COMMAND)).isEqualTo(PERMITTED);
+    assertThat(revoked.run(COMMAND)).isEqualTo(REVOKED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLargeEditThatTakesNothingStopsNobodyAndASmallOneBehindItHolds(Delay delay) {
+    regroup("site-a", ROUTER);
+    world.runFor(ofSeconds(5));
+    var narrower = new Role(GRANT.role(), 15, List.of(new Role.Rule(true, "show .*")));
+
+    cutBehind(
+        delay,
+        () -> {
+          regroup("site-b", ROUTER);
+          assertThat(east.apply(new Edit.PutRole(narrower))).isEqualTo(SAVED);
+        });
+
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+    assertThat(good.run("configure")).isEqualTo(RULE);
+    assertThat(west.logIn(MONITOR, ROUTER).run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneThatTakesDevicesOutOfAGrantStopsTheirGroup(Delay delay) {
+    regroup("site-a", SWITCH);
+    east.apply(new Edit.PutGrant(new Grant("a", List.of("*"), List.of("site-a"), GRANT.role())));
+    world.runFor(ofSeconds(5));
+    Shell regrouped = west.logIn(BACKUP, SWITCH);
+    assertThat(regrouped.run(COMMAND)).isEqualTo(PERMITTED);
+
+    cutBehind(delay, () -> regroup("site-b", SWITCH));
+
+    assertThat(regrouped.run(COMMAND)).isEqualTo(NO_STORE);
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  @Test
+  void aRegionThatIsCutBeforeTheDeadlineDoubtsNobody() {
+    Shell shell = west.logIn(MONITOR, ROUTER);
+    thinTheLink();
+    flood(world, MONITOR, 0);
+    world.runFor(ofSeconds(1));
+
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(15));
+
+    assertThat(shell.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  @Test
+  void norDoesOneThatIsCutAgainInAHealsFlood() {
+    Shell shell = west.logIn(MONITOR, ROUTER);
+    world.cutOff(WEST);
+    IntStream.range(0, 5).forEach(number -> flood(world, MONITOR, number));
+    world.runFor(ofSeconds(10));
+    thinTheLink();
+    world.heal();
+    world.runFor(ofSeconds(5));
+
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(15));
+
+    assertThat(shell.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  @Test
+  void aHealsFloodThatNeverEndsDeniesNobodyElse() {
+    Shell revoked = west.logIn(MONITOR, ROUTER);
+    world.cutOff(WEST);
+    IntStream.range(0, 5).forEach(number -> flood(world, MONITOR, number));
+    east.revoke(revoked);
+    world.runFor(ofSeconds(10));
+    thinTheLink();
+
+    world.heal();
+
+    assertTheGoodShellRunsFor(ofSeconds(10));
+    assertThat(revoked.run(COMMAND)).isEqualTo(NO_STORE);
+    Shell later = west.logIn(DEPLOY, ROUTER);
+    east.revoke(DEPLOY);
+    assertTheGoodShellRunsFor(ofSeconds(2));
+    assertThat(later.run(COMMAND)).isEqualTo(REVOKED);
+    world.cutOff(WEST);
+    assertTheGoodShellRunsFor(ofSeconds(15));
+  }
+
+  @Test
+  void noticesThatComeLaterEndTheDoubt() {
+    regroup("site-a", SWITCH);
+    east.apply(new Edit.PutGrant(new Grant("a", List.of("*"), List.of("site-a"), GRANT.role())));
+    world.runFor(ofSeconds(5));
+    Shell regrouped = west.logIn(BACKUP, SWITCH);
+    world.witness(WEST).forEach(it -> it.machine().setLosesBulk(_ -> true));
+    setRate(15);
+
+    regroup("site-b", SWITCH);
+
+    assertTheGoodShellRunsFor(ofSeconds(3));
+    assertThat(regrouped.run(COMMAND)).isEqualTo(NO_STORE);
+    assertTheGoodShellRunsFor(ofSeconds(20));
+    assertThat(regrouped.run(COMMAND)).isEqualTo(PERMITTED);
+    assertThat(west.server().view().index()).isLessThan(east.server().view().index());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void ifNotEvenTheNamesCanComeEverybodyIsRefused(Delay delay) {
+    cutBehind(delay, () -> floodOfStrangers(world));
+
+    assertThat(good.run(COMMAND)).isEqualTo(NO_LEASE);
+    mendEverything();
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  private static void mark(World world, String id, Stream<Subject> subjects) {
+    Target[] targets = subjects.map(Target.One::new).toArray(Target[]::new);
+    new Desk(world.region(EAST).server()).mark(id, Mark.Kind.REVOKE, targets).awaitYes();
+  }
+
+  private static String hex(SplittableRandom random) {
+    return HexFormat.of().toHexDigits(random.nextLong());
+  }
+
+  /** With 4,000 others, whose names do not compress. */
+  private void regroup(String group, Device own) {
+    var random = new SplittableRandom(0);
+    Stream<Device> others =
+        IntStream.range(0, 4000)
+            .mapToObj(
+                n ->
+                    Population.device(
+                        "x" + hex(random) + hex(random),
+                        Prefix.ofIpv4((11 << 24) + n),
+                        EAST,
+                        Platform.EOS));
+    Edit[] edits =
+        Stream.concat(Stream.of(own), others)
+            .map(it -> new Edit.PutDevice(it.withGroups(List.of(group))))
+            .toArray(Edit[]::new);
+    assertThat(east.apply(edits)).isEqualTo(SAVED);
+  }
+
+  private void cutBehind(Delay delay, Runnable changes) {
+    if (delay == Delay.A_STALL) {
+      world.nodes(WEST).forEach(it -> it.process().pause());
+      world.runFor(ofSeconds(3));
+    } else {
+      thinTheLink();
+    }
+    changes.run();
+    world.runFor(ofSeconds(3));
+    world.cutOff(WEST);
+    world.nodes(WEST).forEach(it -> it.process().resume());
+    world.runFor(ofSeconds(15));
+  }
+
+  /** Nothing large arrives within a test. */
+  private void thinTheLink() {
+    world.witness(WEST).forEach(it -> it.machine().setLosesBulk(_ -> true));
+    setRate(1);
+  }
+
+  private void setRate(int bytesPerMs) {
+    WEST.others()
+        .forEach(far -> world.network().setBulkRate(far.number(), WEST.number(), bytesPerMs));
+  }
+
+  private void mendEverything() {
+    world.witness(WEST).forEach(it -> it.machine().setLosesBulk(_ -> false));
+    setRate(0);
+    world.heal();
+    world.runFor(ofSeconds(20));
+  }
+
+  private void restartTheRegionFromOneAnother() {
+    for (Member member : world.witness(WEST)) {
+      member.kill();
+      member.wipe();
+      member.start();
+      world.runUntil(member::isReady);
+    }
+    west.server().restart();
+    world.runFor(ofSeconds(8));
+  }
+
+  private void assertTheGoodShellRunsFor(Duration time) {
+    long endMs = world.scheduler().nowMs() + time.toMillis();
+    while (world.scheduler().nowMs() < endMs) {
+      assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+      world.runFor(ofMillis(100));
+    }
+  }
+}
