@@ -10,10 +10,10 @@ from shells import Shell, admin, check, mark, need, run
 
 
 def flood(lab, server, job):
-    credential = admin(lab, server)
+    credential, owner = admin(lab, server), job["name"] + ":" + lab.device(1)["name"]
     for _ in range(4):
-        ids = (f"sign-in:{uuid.uuid4().hex[:16]}:{job['name']}" for _ in range(5000))
-        marks = [{"kind": "revoke", "sign_in": it} for it in ids]
+        ids = (f"token:{uuid.uuid4().hex[:16]}:{owner}" for _ in range(5000))
+        marks = [{"kind": "revoke", "token": it} for it in ids]
         body = {"request_id": str(uuid.uuid4()), "marks": marks}
         need("a flood is saved", lab.post(server, "/v1/marks", body, credential)[0], 200)
 
