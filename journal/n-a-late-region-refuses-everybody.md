@@ -1,0 +1,53 @@
+# A late region refuses everybody, or misses a mark
+
+**Found by** a model tester of [the fix before this one](k104-marks-are-sent-unasked.md), with two scripts.
+
+| Script | What happened |
+|---|---|
+| 20,000 devices gain a group, over a link of 0.5 Mbit/s. The region is cut off 3.5 s later | It refused everybody until the heal, though nothing was revoked |
+| A region stands still. 3,000 devices change groups, and one shell is revoked. It is cut off, and goes on | It permitted that shell |
+
+A flood of one job's marks that outlasted a heal's 8 s also stopped everybody.
+
+**Cause.** A region knew either all of a change's notice, or only an index. With only the index it could refuse everybody or nobody, and we had chosen one in each place.
+
+## Options
+
+| Option | Judgement |
+|---|---|
+| Owe only the newest index that takes something away | It mends the first script, and no variant of it. One logout behind the edit stops the region again |
+| A Bloom filter in each round's answer | It refuses some who were never marked, for hours. A flood fills it, and it cannot say that a role was narrowed |
+| Shorter notices, in the notices' place | A later whole notice may need what a short one left out, such as the engineer whom it enrols. And a doubt would last until the deltas came |
+| A third, shorter form that lies over the notices and gives way to them | Chosen |
+
+## The outline
+
+Rights only grow with groups and grants. So an outline may leave out new devices, people and grants, and groups that are only joined. It keeps every other rule and mark whole, and turns three long things into doubts: floods of credentials, crowds that leave a group, and crowds that move.
+
+A device that leaves a group which no grant names loses nothing. But a later grant may name that group. So the doubt is on the group, and the region checks at each request whether a grant names it by then.
+Our first plan took such groups out of the region's copy of the estate. A region hands that copy to a restored directory, which would have made the doubt a fact. So doubts live beside the estate.
+
+| When | Who sends it | When it binds |
+|---|---|---|
+| A witness has lacked an index for 0.5 s, or for 3.5 s after a heal | Each directory member, on the connection that it keeps for silent regions | After 2 s, or 6.5 s after a heal. Until then the leader only holds it |
+| A silent witness has had its 32 KiB of deltas and notices | The same | At once, if the witness stood still and was not cut off just before |
+| A server's witness is silent, and one page of notices is not enough | The server asks | When the witness is back |
+
+Once it binds, rounds confirm on it, so the region serves whether or not a cut follows. It goes through the witness's log, so no restart lifts it. A command in doubt waits for up to 1.5 s, in case the deltas come.
+
+## The members are down, and the servers restart
+
+A server kept what it had fetched for a silent witness only in memory. It now also writes that beside its snapshots, and takes no lease until the witness has it.
+
+## What cannot be decided
+
+- **The names do not arrive.** In one history the missing changes revoke this shell, and in the other somebody else's. The region has had the same bytes in both, and the link has carried all that it can. So it refuses everybody. For a region that stands still we stop at 32 KiB of outlines, which is a choice: in a true cut those bytes wait, and compete with the heal.
+- **No disk of the region keeps it.** Its members are down, and its servers are down too, or lose their snapshot folders. It then starts in a cut with the same disks and inputs as if nothing had been saved.
+
+## Cost
+
+- A principal in doubt loses its good shells too, until the marks come. In a cut that is until the heal.
+- While an outline binds, a device with `no_fallback` gets FAIL and not ERROR for an undecided command. A device may lack a role that it has through a group which it has just joined in a large change.
+- A cut leaves up to 64 KiB waiting for each member, where it left 32.
+
+**Tests.** `LateRegionTest`, `OutlinesTest`, `LeaseEndsTest.andIfTheMembersWereDownAndTheServersRestart`, and `faults/revocation-late-region-misses-a-mark-behind-a-flood.py`.
