@@ -18,6 +18,7 @@ import latchkey.model.Mark;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Subject;
+import latchkey.wire.Feature;
 
 /**
  * The leader's part in the commit of the level that retires names.
@@ -60,7 +61,8 @@ final class NamesUpgrade {
   private DirectoryCommand commandFor(DirectoryRequest.Upgrade asked) {
     View view = mirror.view();
     ChangeRules.checkAdmin(asked.raise().by(), view, replica.nowMs());
-    if (view.level() >= asked.raise().level()) {
+    // A server with an old view may not know that names are retired already. They must all stay so.
+    if (view.level() >= asked.raise().level() || Feature.LOGIN_NAMES.isOnAt(view.level())) {
       return new DirectoryCommand.Raise(asked.raise().level());
     }
     Page.Deltas since = publisher.deltas(asked.basis(), Integer.MAX_VALUE);
