@@ -31,9 +31,13 @@ final class AuditCsv {
   /** Without it, Excel does not read the file as UTF-8. */
   static final String BYTE_ORDER_MARK = "\uFEFF";
 
-  /** A word, a small whole number, an IPv4 address or a time: none of them is altered. */
+  /**
+   * A word, a small whole number, a time, or an IPv4 address whose dots could not group thousands:
+   * none of them is altered.
+   */
   private static final Pattern SAFE =
-      Pattern.compile("\\p{L}.*|0|[1-9]\\d{0,8}|\\d+(\\.\\d+){3}|\\d{4}-[\\d-]+T[\\d:.]+Z|");
+      Pattern.compile(
+          "\\p{L}.*|0|[1-9]\\d{0,8}|(?!\\d+(\\.\\d{3}){3}$)\\d+(\\.\\d+){3}|\\d{4}-[\\d-]+T[\\d:.]+Z|");
 
   private static final Pattern WORD_WITH_A_VALUE =
       Pattern.compile(

@@ -22,7 +22,19 @@ class AuditCsvTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "=1+1", " =1", "+1", "-1", "@A1", "＝1", "'a", "007", "1e5", "1/2", "mar-1", "TRUE"
+        "=1+1",
+        " =1",
+        "+1",
+        "-1",
+        "@A1",
+        "＝1",
+        "'a",
+        "007",
+        "1e5",
+        "1/2",
+        "mar-1",
+        "TRUE",
+        "10.100.200.100"
       })
   void whatASpreadsheetWouldAlterIsMarkedAsText(String text) {
     assertThat(readBack("port", text).get("port").asString()).isEqualTo("'" + text);

@@ -51,6 +51,7 @@ final class LdapSession implements AutoCloseable {
           "(?i)ldaps?://[^/]*/(DC=DomainDnsZones|DC=ForestDnsZones|CN=Configuration),DC=.*");
 
   private final LDAPConnection connection;
+  private int pageSize = PAGE_SIZE;
 
   LdapSession(LdapSyncFile file) throws IOException, LDAPException {
     String password = SecretFile.read(file.passwordFile());
@@ -105,9 +106,8 @@ final class LdapSession implements AutoCloseable {
   void search(String base, Filter filter, Consumer<Entry> each, String... attributes)
       throws LDAPException {
     var request = new SearchRequest(base, SearchScope.SUB, filter, attributes);
-    request.setControls(new SimplePagedResultsControl(PAGE_SIZE, true));
+    SearchResult page = firstPageOf(request);
     while (true) {
-      SearchResult page = connection.search(request);
       for (SearchResultReference reference : requireNonNull(page.getSearchReferences())) {
         String url = reference.getReferralURLs()[0];
         if (!OWN_PARTITION.matcher(url).matches()) {
@@ -120,8 +120,28 @@ final class LdapSession implements AutoCloseable {
       if (paging == null || !paging.moreResultsToReturn()) {
         return;
       }
-      request.setControls(new SimplePagedResultsControl(PAGE_SIZE, paging.getCookie(), true));
+      request.setControls(new SimplePagedResultsControl(pageSize, paging.getCookie(), true));
+      page = connection.search(request);
     }
+  }
+
+  /**
+   * OpenLDAP refuses a page that is larger than its limit, which it does not tell. With no pages, a
+   * result that is cut short is an error too.
+   */
+  private SearchResult firstPageOf(SearchRequest request) throws LDAPException {
+    for (; pageSize > 0; pageSize /= 2) {
+      request.setControls(new SimplePagedResultsControl(pageSize, true));
+      try {
+        return connection.search(request);
+      } catch (LDAPException e) {
+        if (!e.getResultCode().equals(ResultCode.ADMIN_LIMIT_EXCEEDED)) {
+          throw e;
+        }
+      }
+    }
+    request.clearControls();
+    return connection.search(request);
   }
 
   /** Null if there is no such entry. */

@@ -75,7 +75,12 @@ final class IdTokens {
     if (options.mayLackASecondFactor() && methods.equals(List.of("pwd"))) {
       throw refused("shows no second factor: its amr has only a password");
     }
-    long checkedAtS = claims.getClaim("auth_time") instanceof Number time ? time.longValue() : 0;
+    long checkedAtS =
+        switch (claims.getClaim("auth_time")) {
+          case Number time -> time.longValue();
+          case String time when time.matches("[0-9]{1,12}") -> Long.parseLong(time);
+          case null, default -> 0;
+        };
     long ageS = Instant.now().getEpochSecond() - checkedAtS;
     if (options.maxAgeS().filter(most -> ageS > most + CLOCK_SKEW_S).isPresent()) {
       throw refused("is from a sign-on that is too old");

@@ -68,6 +68,7 @@ public final class OidcProvider implements IdentityProvider {
   private static final int CONNECT_TIMEOUT_MS = 3000;
   private static final int ANSWER_TIMEOUT_MS = 10_000;
   private static final int MAX_KEYS_BYTES = 1 << 20;
+  private static final long KEEP_KEYS_MS = Duration.ofMinutes(5).toMillis();
   private static final long WARNING_GAP_NANOS = Duration.ofMinutes(1).toNanos();
   private static final long REDISCOVER_NANOS = Duration.ofHours(1).toNanos();
 
@@ -206,9 +207,13 @@ public final class OidcProvider implements IdentityProvider {
     var fetcher =
         new DefaultResourceRetriever(
             CONNECT_TIMEOUT_MS, ANSWER_TIMEOUT_MS, MAX_KEYS_BYTES, true, sockets);
+    // Each sign-on reads them anew, since a provider may give a new key the id of the old one.
     JWKSource<SecurityContext> keys =
         JWKSourceBuilder.create(endpoint(document, "jwks_uri").toURL(), fetcher)
             .refreshAheadCache(false)
+            .cache(false)
+            .rateLimited(false)
+            .outageTolerant(KEEP_KEYS_MS)
             .build();
     known =
         new Discovered(

@@ -58,6 +58,17 @@ class IdTokensTest {
   }
 
   @Test
+  void theTimeOfTheSignOnMayBeWrittenAsText() throws Exception {
+    Map<String, Object> claims = good();
+    claims.put("auth_time", Long.toString(nowS));
+    assertThat(tokens.identityIn(signed(claims, key), "nonce")).isNotNull();
+    for (String wrong : List.of(Long.toString(nowS - 600), "now", "9".repeat(30))) {
+      claims.put("auth_time", wrong);
+      assertRefused(signed(claims, key));
+    }
+  }
+
+  @Test
   void everyClaimThatMattersIsChecked() throws Exception {
     Map<String, Object> wrong =
         Map.of(
