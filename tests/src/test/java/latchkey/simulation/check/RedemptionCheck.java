@@ -10,11 +10,13 @@ import static latchkey.simulation.world.Outcome.DEVICE_LOCKED;
 import static latchkey.simulation.world.Outcome.UNKNOWN_TOKEN;
 
 import java.util.List;
+import java.util.Set;
 import latchkey.simulation.Tally;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Login;
 import latchkey.simulation.world.Outcome;
+import latchkey.simulation.world.Region;
 import latchkey.store.Redemption;
 import latchkey.wire.Feature;
 
@@ -48,24 +50,39 @@ record RedemptionCheck(
   }
 
   /**
-   * A shard cannot tell a token that is gone from one that another region has. So it refuses
-   * neither by itself if the token was minted there, or if it has lost state beside a drain.
+   * A shard cannot tell a token that is gone from one that another region has minted since this one
+   * was called lost. So it refuses none by itself that has been in another region, nor any after it
+   * has lost state beside a drain. That may fail only while more than one member is away.
    */
   private boolean mayNeedAnotherRegionsWord(Attempt<?> copy, Login login, Span since) {
     History.Mint mint = login.mint();
     long byMs = Math.min(copy.endedMs(), judge.world().scheduler().nowMs());
+    Set<Region> asked = Set.of(copy.server().region());
+    Homes homes = judge.homes();
+    if (!homes.of(mint.holder(), judge.views(copy)).equals(asked)
+        || judge
+            .truth()
+            .atMostOneBadMember
+            .heldThroughout(copy.beganMs() - Conditions.HEAL_MS, byMs + Checker.SAMPLING_MS)) {
+      return false;
+    }
     var outages = new Outages(judge);
-    // Below level 6 an undrain leaves the receipts with the host.
-    boolean leftBehind =
-        !Feature.RECEIPTS_THAT_FOLLOW.isOnAt(judge.world().firstLevel())
-            && login.firstSentMs() < copy.sentMs();
     boolean gone =
         byMs >= forgottenFromMs(login)
             || outages.mayDoubt(login, byMs)
             || outages.mayLose(login, byMs);
-    return (gone || leftBehind)
-        && (judge.homes().of(mint.holder(), since).size() > 1
-            || (judge.homes().anyDrainBy(since.to()) && outages.hasDoubted(login, byMs)));
+    // Below level 6 an undrain leaves the receipts with the host.
+    boolean leftBehind =
+        !Feature.RECEIPTS_THAT_FOLLOW.isOnAt(judge.world().firstLevel())
+            && login.firstSentMs() < copy.sentMs()
+            && homes.of(mint.holder(), since).size() > 1;
+    long expiryMs =
+        mint.attempt().endedMs() + judge.world().settings().tokenLifetime().toMillis() + SLACK_MS;
+    var life = new Span(since.from(), judge.truth().newestIndex(Math.min(byMs, expiryMs)));
+    return leftBehind
+        || (gone
+            && (!homes.of(mint.holder(), life).equals(asked)
+                || (homes.anyDrainBy(since.to()) && outages.hasDoubted(login, byMs))));
   }
 
   /** An unspent token is kept until it expires, and an accepted one for its receipt's life. */
