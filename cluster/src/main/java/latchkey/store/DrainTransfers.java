@@ -20,6 +20,7 @@ import latchkey.model.LineKind;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.store.logins.Entry;
+import latchkey.store.shells.Loss;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
@@ -266,7 +267,12 @@ final class DrainTransfers {
     tokens.takeBack(parcel.tokens());
     tokens.adopt(inDoubt ? List.of() : parcel.tokens(), parcel.newestMint());
     tokens.adoptReceipts(parcel.receipts(), nowMs - parcel.leftAtMs());
-    named().share(parcel.terms().loss().endingNoTokens());
+    Loss senders = parcel.terms().loss().endingNoTokens();
+    if (due.isAway()) {
+      named().shareForGuests(senders);
+    } else {
+      named().share(senders);
+    }
     for (Entry entry : parcel.entries()) {
       named().book.merge(entry, regionOf(entry.line()) == due.region(), inDoubt, nowMs);
     }

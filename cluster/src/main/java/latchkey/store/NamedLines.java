@@ -53,6 +53,9 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
   private final Upkeep upkeep;
   private Loss loss = Loss.NONE;
 
+  /** That of the regions which were drained to this one. It bears on none of its own devices. */
+  private Loss guestsLoss = Loss.NONE;
+
   NamedLines(Home home) {
     this.home = home;
     mirror = home.mirror();
@@ -74,12 +77,11 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
   @Override
   public LineSummary summary(Line line, View by, long nowMs) {
     Refusal locked = home.enforcedLocks().against(line);
+    LoginBook its = bookFor(line, nowMs);
     Judge.Verdict verdict =
-        locked != null
-            ? new Judge.Verdict(locked, 0)
-            : bookFor(line, nowMs).verdict(line, by, nowMs);
+        locked != null ? new Judge.Verdict(locked, 0) : its.verdict(line, by, nowMs);
     if (verdict.refusal() == Refusal.NO_LOGIN
-        && new HandedOverLines(bookFor(line, nowMs), nowMs).mayHaveATokensShell(line, loss)) {
+        && HandedOverLines.by(by, its, nowMs).mayHaveATokensShell(line, lossFor(line.device()))) {
       verdict = new Judge.Verdict(Refusal.BARRED, 0);
     }
     return new LineSummary(
@@ -97,7 +99,8 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
 
   @Override
   public LoginPage page(StoreRequest.ListLogins request, long nowMs) {
-    return new NamedListing(home, book.table(), book.judge(nowMs), request).page(loss);
+    return new NamedListing(home, book.table(), book.judge(nowMs), request)
+        .page(lossFor(request.query().device()));
   }
 
   @Override
@@ -241,9 +244,16 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
             .filter(
                 it ->
                     !it.platform().mayAskAboutCommands()
-                        && (home.holds().test(Place.of(it)) || wasLostWith(it)))
+                        && (home.holds().test(Place.of(it))
+                            || wasLostWith(it)
+                            || mayHaveStoodInFor(it)))
             .map(Device::name);
     book.noteEveryDeviceAnd(unasked, markIndexBefore, nowMs);
+  }
+
+  private boolean mayHaveStoodInFor(Device device) {
+    return Feature.SHELLS_OF_OTHER_HOMES.isOnAt(mirror.level())
+        && home.device(device.name(), new StandIn(home.region())) != null;
   }
 
   /** A region that was called lost has handed none of its logins over with its devices. */
@@ -268,12 +278,31 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
 
   @Override
   public Cargo.Terms terms() {
-    return new Cargo.Terms(mirror.index(), loss, false, 0, 0);
+    return new Cargo.Terms(mirror.index(), loss.with(guestsLoss), false, 0, 0);
   }
 
   @Override
   public void share(Loss senders) {
     loss = loss.with(senders);
+  }
+
+  /** The same, for devices of another region. */
+  void shareForGuests(Loss senders) {
+    if (Feature.SHELLS_OF_OTHER_HOMES.isOnAt(mirror.level())) {
+      guestsLoss = guestsLoss.with(senders);
+    } else {
+      share(senders);
+    }
+  }
+
+  private Loss lossFor(String name) {
+    Device device = guestsLoss.block() == 0 ? null : home.device(name);
+    boolean isAGuest =
+        device != null
+            && mirror.view().drains().all().stream()
+                .anyMatch(
+                    it -> it.plan().name().equals(device.region()) && it.region() != home.region());
+    return isAGuest ? loss.with(guestsLoss) : loss;
   }
 
   @Override
@@ -309,16 +338,26 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
   public FrozenPart freeze() {
     return FrozenPart.all(
         freezeWhatIsLeftToCarry(),
-        FrozenPart.ofLongs(loss.block(), loss.markIndex(), loss.atMs(), loss.tokensEndedAtMs()),
+        frozen(loss),
         upkeep.freeze(),
-        book.freeze());
+        book.freeze(),
+        frozen(guestsLoss).onlyWith(Feature.SHELLS_OF_OTHER_HOMES));
+  }
+
+  private static FrozenPart frozen(Loss it) {
+    return FrozenPart.ofLongs(it.block(), it.markIndex(), it.atMs(), it.tokensEndedAtMs());
+  }
+
+  private static Loss lossIn(DataInputStream in) throws IOException {
+    return new Loss(in.readLong(), in.readLong(), in.readLong(), in.readLong());
   }
 
   @Override
   public void restore(DataInputStream in, int version) throws IOException {
-    loss = new Loss(in.readLong(), in.readLong(), in.readLong(), in.readLong());
+    loss = lossIn(in);
     upkeep.restore(in);
     book.restore(in);
+    guestsLoss = Feature.SHELLS_OF_OTHER_HOMES.isOnAt(mirror.level()) ? lossIn(in) : Loss.NONE;
   }
 
   /** The one that has this line's logins. */
@@ -394,13 +433,12 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
    */
   private Done vacate(Line line, long index, long nowMs) {
     LineLog log = book.table().get(LineLog.class, book.kept(line));
-    if (log != null
-        && !mirror.view().names().isPlainRetired(line.user(), line.device())
+    if (!mirror.view().names().isPlainRetired(line.user(), line.device())
         && mirror.view().names().plainRetiredAt(line.user(), line.device()) <= index) {
-      if (mirror.view().names().handedOverAt(line) == 0) {
+      if (mirror.view().names().handedOverAt(line) != 0) {
+        new HandedOverLines(book, book.judge(nowMs)).vacate(line, lossFor(line.device()));
+      } else if (log != null) {
         book.forget(log);
-      } else {
-        new HandedOverLines(book, nowMs).vacate(line);
       }
     }
     return Done.DONE;

@@ -1,11 +1,14 @@
 package latchkey.store;
 
+import static java.util.Objects.requireNonNull;
 import static latchkey.store.logins.SessionRecord.Kind.START;
 import static latchkey.store.logins.SessionRecord.Kind.STOP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import latchkey.feed.Delta;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Platform;
@@ -13,12 +16,14 @@ import latchkey.model.Refusal;
 import latchkey.model.Subject;
 import latchkey.model.Upstream;
 import latchkey.store.Shard.Session;
+import latchkey.testing.KnownIssue;
+import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 
 /** A server passes a plain name on to the upstream if the shard permits it, or has no login. */
 class HandedOverLinesTest {
-  private final Shard shard = new Shard(Level.NEWEST);
+  private Shard shard = new Shard(Level.NEWEST);
   private final Device ios = shard.put("ios", "192.0.2.1", Platform.IOS);
   private final Device eos = shard.put("eos", "192.0.2.2", Platform.EOS);
 
@@ -100,6 +105,166 @@ class HandedOverLinesTest {
     shard.edit(withAnUpstream("ios", ios, "east"));
 
     assertThat(isRetired("ios")).isTrue();
+  }
+
+  @Test
+  void soIsAConnectionThatWasIdleUntilItsLoginExpired() {
+    Session before = idleLogin("alice", Shard.JUMP_HOST);
+    shard.runFor(2 * Shard.LIFETIME_MS);
+    Session after = idleLogin("bob", Shard.JUMP_HOST);
+    handOver(eos);
+    shard.runFor(2 * Shard.LIFETIME_MS);
+    shard.restart();
+
+    assertThat(List.of(before, after)).allMatch(this::isBarred);
+    assertThat(from("elsewhere", before)).contains(Refusal.NO_LOGIN);
+    assertThat(afterAnOldPassword(before)).contains(Refusal.NO_LOGIN);
+    assertThat(after.command()).contains(Refusal.BARRED);
+    shard.closeNamesOf(Subject.device("eos"));
+    assertThat(after.command()).contains(Refusal.NO_LOGIN);
+  }
+
+  @Test
+  void afterManyOfThoseEachLineNeedsALoginOfItsOwn() {
+    List<Session> all = IntStream.range(0, 40).mapToObj(n -> idleLogin("alice", "h" + n)).toList();
+    shard.runFor(2 * Shard.LIFETIME_MS);
+    handOver(eos);
+
+    assertThat(all).allMatch(this::isBarred);
+    assertThat(afterAnOldPassword(all.getFirst())).contains(Refusal.NO_LOGIN);
+    assertThat(all.getLast().command()).contains(Refusal.BARRED);
+  }
+
+  @Test
+  void anOldPasswordsLineIsForgottenWithNoTrace() {
+    Session old = shard.mint("alice", eos);
+    old.line = old.lineUnder(0, Shard.JUMP_HOST);
+    handOver(eos);
+    afterAnOldPassword(old);
+    old.account(START, "1").account(STOP, "1");
+    shard.runFor(2 * Shard.LIFETIME_MS);
+
+    assertThat(old.command()).contains(Refusal.NO_LOGIN);
+  }
+
+  @Test
+  void aShellOverRadiusBarsOnlyOnceItHasEndedAndNoPortThatAnOldPasswordHasTaken() {
+    Session radius = shard.logInOverRadius(shard.signIn("alice"), ios, "1");
+    Session old = shard.mint("alice", ios);
+    handOver(ios);
+    assertThat(afterAnOldPassword(old)).contains(Refusal.NO_LOGIN);
+    assertThat(from("elsewhere", old)).contains(Refusal.NO_LOGIN);
+
+    shard.logOut(radius.signIn);
+
+    assertThat(old.command()).contains(Refusal.NO_LOGIN);
+    assertThat(from("elsewhere", old)).contains(Refusal.BARRED);
+  }
+
+  /** It may as well be the ended shell that asks. */
+  @Test
+  @KnownIssue
+  void norASharedLine() {
+    Session radius = shard.logInOverRadius(shard.signIn("alice"), eos, "1");
+    Session old = shard.mint("alice", eos);
+    old.line = old.lineUnder(0, Shard.JUMP_HOST);
+    handOver(eos);
+    shard.logOut(radius.signIn);
+
+    assertThat(afterAnOldPassword(old)).contains(Refusal.NO_LOGIN);
+  }
+
+  /** The second session may as well be the token's. */
+  @Test
+  @KnownIssue
+  void anOldPasswordsShellOutlastsATokensThatHasStoppedBesideIt() {
+    Session shared = shard.logInPlainly("alice", eos).account(START, "1");
+    handOver(eos);
+    afterAnOldPassword(shared);
+    shared.account(START, "2").account(STOP, "1");
+
+    shard.logOut(shared.signIn);
+
+    assertThat(shared.command()).contains(Refusal.NO_LOGIN);
+  }
+
+  @Test
+  void anUpgradeHandsOverTheDevicesThatHaveAnUpstreamByThen() {
+    goBackToBeforeTheUpgrade();
+    Session loggedOut = shard.logInPlainly("alice", ios);
+    Session old = shard.mint("bob", ios);
+    handOver(ios);
+    shard.logOut(loggedOut.signIn);
+    assertThat(loggedOut.command()).contains(Refusal.NO_LOGIN);
+
+    shard.take(new Delta.Raised(Level.NEWEST));
+
+    assertThat(loggedOut.command()).contains(Refusal.BARRED);
+    assertThat(old.command()).contains(Refusal.NO_LOGIN);
+  }
+
+  @Test
+  void itRetiresNoNameAndALineInDoubtNeedsOnlyALogin() {
+    goBackToBeforeTheUpgrade();
+    Session lost = shard.mint("alice", ios);
+    handOver(ios);
+    shard.state.lines().stateLost(shard.state.mirror.index(), true, shard.nowMs);
+
+    shard.take(new Delta.Raised(Level.NEWEST));
+
+    assertThat(lost.command()).contains(Refusal.BARRED);
+    assertThat(afterAnOldPassword(lost)).contains(Refusal.NO_LOGIN);
+    assertThat(from("elsewhere", lost)).contains(Refusal.BARRED);
+    shard.closeNamesOf(Subject.device("ios"));
+    assertThat(from("elsewhere", lost)).contains(Refusal.NO_LOGIN);
+  }
+
+  @Test
+  void norDoesALaterEditOfSuchADevice() {
+    goBackToBeforeTheUpgrade();
+    Session ended = shard.logInPlainly("alice", ios);
+    handOver(ios);
+    shard.take(new Delta.Raised(Level.NEWEST));
+
+    shard.edit(new Edit.RemoveDevice("ios"), withAnUpstream("renamed", ios, "west"));
+    shard.edit(withAnUpstream("renamed", ios, "west"));
+    ended.movedTo(requireNonNull(shard.state.mirror.view().estate().devices().get("renamed")));
+
+    assertThat(isRetired("renamed")).isFalse();
+    assertThat(ended.command()).contains(Refusal.BARRED);
+    assertThat(afterAnOldPassword(ended)).contains(Refusal.NO_LOGIN);
+  }
+
+  /** Level 5 kept nothing of it. */
+  @Test
+  @KnownIssue
+  void aConnectionWhoseLoginWasDroppedBeforeTheUpgradeIsBarredToo() {
+    goBackToBeforeTheUpgrade();
+    Session idle = idleLogin("alice", Shard.JUMP_HOST);
+    shard.runFor(2 * Shard.LIFETIME_MS);
+    shard.take(new Delta.Raised(Level.NEWEST));
+    handOver(eos);
+
+    assertThat(idle.command()).contains(Refusal.BARRED);
+  }
+
+  private void goBackToBeforeTheUpgrade() {
+    shard = new Shard(Feature.UPSTREAMS.level());
+    shard.edit(new Edit.PutDevice(ios), new Edit.PutDevice(eos));
+  }
+
+  private Session idleLogin(String principal, String from) {
+    Session session = shard.mint(principal, eos);
+    assertThat(session.redeem(0, from).refusal()).isEmpty();
+    return session.account(START, "1").account(STOP, "1");
+  }
+
+  private boolean isBarred(Session session) {
+    return session.command().equals(Optional.of(Refusal.BARRED));
+  }
+
+  private Optional<Refusal> from(String address, Session like) {
+    return shard.state.lines().summary(like.lineUnder(0, address), shard.nowMs).refusal();
   }
 
   private boolean isRetired(String device) {

@@ -19,6 +19,10 @@ final class Retiring {
   static Retirements after(View before, Delta delta, View.Step step) {
     View after = step.view();
     Retirements next = ofNames(before, delta, step);
+    if ((delta instanceof Delta.Raised || delta instanceof Delta.Upgraded)
+        && Feature.RETIRING_FOR_UPSTREAMS.isOnAt(after.level())) {
+      next = next.notingHandOvers(after.estate(), after.index());
+    }
     return Feature.DATED_DOUBTS.isOnAt(after.level()) && !step.marks().isEmpty()
         ? next.outliving(Mark.revokedBy(step.marks()), after.index(), after.marks().horizon())
         : next;

@@ -71,24 +71,28 @@ final class AddressChange {
 
   private boolean leavesShellsToAnUpstream(Device now) {
     Device was = before.devices().get(now.name());
+    Retirement names = old.ofDevice(now.name());
     return now.hasAnUpstream()
         && was != null
         && (!was.hasAnUpstream()
-            || (old.ofDevice(now.name()).mayHaveTokensShells() && !hasAllItsLines(now)));
+            || (names.mayHaveTokensShells()
+                && !old.isHandedOverByTheUpgrade(names)
+                && !after.lineages().hasAllItsLines(now)));
   }
 
-  /** Whether its shard keeps each line that its box has ever had as it would keep a new one. */
-  private boolean hasAllItsLines(Device now) {
-    Lineage lineage = after.lineages().of(now.name());
-    return lineage == null
-        || after
-            .lineages()
-            .placesLeftSince(lineage, -1)
-            .allMatch(
-                it ->
-                    it.equals(new Place(now.name(), it.prefix(), now.platform(), now.region()))
-                        && (it.prefix().equals(now.prefix())
-                            || (it.prefix().isHost() && now.prefix().isHost())));
+  /**
+   * The heir has an upstream, and takes a box from a record that had one too. Few that had it
+   * before the upgrade ever took a token under a plain name, so their shards only doubt each line.
+   */
+  private void passOn(Retirement giver, Device heir) {
+    Retirement own = old.ofDevice(heir.name());
+    long since = giver.handedOverAt();
+    if (old.isHandedOverByTheUpgrade(giver)
+        && Math.max(own.closedAt(), own.handedOverAt()) <= since) {
+      Retirements.change(devices, heir.name(), it -> it.handedOver(since));
+    } else {
+      handOver(heir);
+    }
   }
 
   /**
@@ -98,7 +102,7 @@ final class AddressChange {
    */
   private void handOver(Device device) {
     if (retiresForUpstreams) {
-      boolean isKnown = hasAllItsLines(device);
+      boolean isKnown = after.lineages().hasAllItsLines(device);
       Retirements.change(
           devices,
           device.name(),
@@ -157,12 +161,10 @@ final class AddressChange {
                     new Passing(address, name, to, from == null ? known.leftAt() : index)));
     long sweptInside = address.isHost() ? 0 : ofAnother.map(Retirement::boxSweptAt).orElse(0L);
     renameSignIns(to, Math.max(sweptAt, sweptInside));
-    if (to.hasAnUpstream()
-        && giver.isPresent()
-        && (from == null
-            || !from.hasAnUpstream()
-            || ofAnother.filter(Retirement::mayHaveTokensShells).isPresent())) {
+    if (to.hasAnUpstream() && giver.isPresent() && (from == null || !from.hasAnUpstream())) {
       handOver(to);
+    } else if (to.hasAnUpstream()) {
+      ofAnother.filter(Retirement::mayHaveTokensShells).ifPresent(it -> passOn(it, to));
     }
     boolean taken = before.devices().get(to.name()) != null && !keepsItsLines(from, to);
     boolean crossed = giver.filter(it -> !it.region().equals(to.region())).isPresent();

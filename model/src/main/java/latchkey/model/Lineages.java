@@ -102,6 +102,18 @@ public record Lineages(
     return names;
   }
 
+  /** Whether its shard keeps each line that its box has ever had as it would keep a new one. */
+  public boolean hasAllItsLines(Device now) {
+    Lineage lineage = of(now.name());
+    return lineage == null
+        || placesLeftSince(lineage, -1)
+            .allMatch(
+                it ->
+                    it.equals(new Place(now.name(), it.prefix(), now.platform(), now.region()))
+                        && (it.prefix().equals(now.prefix())
+                            || (it.prefix().isHost() && now.prefix().isHost())));
+  }
+
   /**
    * The other records that have taken a box from one of these devices, since its index. For those
    * that {@code ever} names, any time counts.

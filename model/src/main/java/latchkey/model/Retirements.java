@@ -66,6 +66,11 @@ public record Retirements(
     return requireNonNullElse(devices.get(name), Retirement.NONE);
   }
 
+  /** Whether this is the name of a principal of that estate, or of one that was removed. */
+  public boolean isOrWasAPrincipal(String name, Estate estate) {
+    return estate.accounts().get(name) != null || ofPrincipal(name).retiredAt() != 0;
+  }
+
   /** A key's, a sign-in's or a token's is that of its principal. */
   public Retirement of(Subject subject) {
     return subject.kind() == Subject.Kind.DEVICE
@@ -134,6 +139,30 @@ public record Retirements(
     return with(subjects, it -> it.withoutPlainNames(index), tenures);
   }
 
+  /**
+   * Hand-overs are noted from this index, which the era keeps. Nobody knows when the devices that
+   * have an upstream by then were given it.
+   */
+  public Retirements notingHandOvers(Estate estate, long index) {
+    if (era.handedOverAt() != 0) {
+      return this;
+    }
+    List<Subject> earlier =
+        estate
+            .devices()
+            .values()
+            .filter(Device::hasAnUpstream)
+            .map(it -> Subject.device(it.name()))
+            .toList();
+    return new Retirements(begunAt, era.handedOver(index), principals, devices, tenures, salt)
+        .with(earlier, it -> it.handedOver(index), tenures);
+  }
+
+  /** Whether a device that was handed over had its upstream before that was noted. */
+  public boolean isHandedOverByTheUpgrade(Retirement device) {
+    return device.handedOverAt() == era.handedOverAt();
+  }
+
   public Retirements salted(Salt drawn) {
     return new Retirements(begunAt, era, principals, devices, tenures, drawn);
   }
@@ -155,7 +184,12 @@ public record Retirements(
             devices,
             tenures,
             salt)
-        .with(subjects, it -> it.closed(index, saw), tenures);
+        .with(subjects, it -> closed(it, index, saw), tenures);
+  }
+
+  /** A hand-over that is merely the upgrade's ends with a close. */
+  private Retirement closed(Retirement names, long index, long saw) {
+    return (isHandedOverByTheUpgrade(names) ? names.handedOver(0) : names).closed(index, saw);
   }
 
   /** After a change that may have moved, added or removed the devices of these names. */

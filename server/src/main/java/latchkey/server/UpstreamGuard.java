@@ -8,16 +8,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import latchkey.consensus.Done;
 import latchkey.feed.Knowledge;
+import latchkey.feed.View;
 import latchkey.model.ArgumentLists;
 import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.LocalLocks;
+import latchkey.model.LoginName;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Rights;
 import latchkey.model.Role;
+import latchkey.model.Standing;
 import latchkey.model.Upstream;
 import latchkey.store.LineSummary;
 import latchkey.store.StoreCommand;
@@ -44,6 +47,21 @@ public final class UpstreamGuard {
     this.core = core;
     this.reads = reads;
     naming = new Naming(core);
+  }
+
+  /**
+   * Whether no token's shell can have this name. An old account may be spelt like a tagged name,
+   * but only a current view shows that no principal has had it.
+   */
+  public boolean isTheUpstreams(String user) {
+    if (!LoginName.hasSuffix(user)) {
+      return true;
+    }
+    boolean isCurrent = core.lease.standing() == Standing.CURRENT;
+    Knowledge known = core.knowledge();
+    return isCurrent
+        && known.isWhole()
+        && !UpstreamNames.mayHaveBeenGiven(core.userNames.read(user), known.view());
   }
 
   /** Gives the upstream to ask, or fails with {@link Refused}. */
@@ -73,7 +91,9 @@ public final class UpstreamGuard {
   }
 
   private boolean isHandedOver(Asker asker) {
-    return core.view().names().handedOverAt(asker.line()) != 0;
+    View view = core.view();
+    return view.names().handedOverAt(asker.line()) != 0
+        && view.retirements().isOrWasAPrincipal(asker.line().user(), view.estate());
   }
 
   private CompletableFuture<Done> vacate(Asker asker) {
@@ -121,6 +141,7 @@ public final class UpstreamGuard {
   private Upstream upstreamOf(Asker asker) {
     Line line = asker.line();
     naming.requireProven(asker);
+    refuse(isTheUpstreams(asker.user()) ? null : Refusal.NO_LEASE);
     refuse(core.localLocks().against(line));
     LocalLocks atHome = core.distantLocks.atTheHomeOf(line);
     refuse(atHome.against(line));

@@ -14,9 +14,11 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import latchkey.feed.View;
 import latchkey.model.Account;
+import latchkey.model.LoginName;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Retirement;
+import latchkey.model.Retirements;
 import latchkey.model.Table;
 
 /**
@@ -64,6 +66,18 @@ final class UpstreamNames {
       all.addAll(retired.find(name, view.retirements().principals()));
     }
     return all.isEmpty() ? Set.of(NOBODY) : all;
+  }
+
+  /**
+   * Whether a mint may have given this name, which has a suffix. A removed principal leaves its
+   * retirement, but one that a restore has lost leaves nothing.
+   */
+  static boolean mayHaveBeenGiven(LoginName name, View view) {
+    Retirements retired = view.retirements();
+    return retired.era().retiredAt() != 0
+        || (name.isAbbreviated()
+            ? retired.principals().values().map(Retirement::name).anyMatch(name::canBeOf)
+            : retired.isOrWasAPrincipal(name.principal(), view.estate()));
   }
 
   private static Stream<String> readingsOf(String text) {

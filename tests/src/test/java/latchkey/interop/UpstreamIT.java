@@ -134,10 +134,29 @@ class UpstreamIT {
   }
 
   @Test
-  @KnownIssue
   void anOldAccountThatOnlyLooksTaggedIsPassedOn() throws Exception {
     add("ios", "old");
-    assertThat(shellOf("_adm.jstevens").logIn(PASSWORD)).startsWith("PASS");
+    for (String user : List.of("_adm.jstevens", "_svc.2024", "_adm.williamjstevens")) {
+      assertThat(shellOf(user).logIn(PASSWORD)).as(user).startsWith("PASS");
+      assertThat(shellOf(user).run("show version")).as(user).startsWith("PASS");
+    }
+
+    TokenReply token = mint();
+    RouterShell tagged = shellOf(token.user());
+    assertThat(tagged.logIn(token.token())).startsWith("PASS");
+    apply("remove: {principals: [%s]}".formatted(job));
+    close("--user", job);
+    assertThat(tagged.run("show version")).startsWith("FAIL");
+    assertThat(old.heard).noneMatch(it -> it.contains(token.user()));
+  }
+
+  /** The mock takes any name, as an upstream does that has two for one person. */
+  @Test
+  @KnownIssue
+  void aLockReachesAWhollyDifferentNameOfItsUser() throws Exception {
+    add("ios", "old");
+    change("lock", job);
+    assertThat(shellOf("the-same-person").logIn(PASSWORD)).startsWith("FAIL");
   }
 
   @Test

@@ -83,7 +83,7 @@ public final class Upkeep {
         if (!log.mayBeOpen()
             && log.newest(Row.Terms::untilMs) <= nowMs
             && mayDrop(log, nowMs, oldestMint)) {
-          table.remove(log);
+          drop(log, judge);
         } else if (log.closeSaw() != stored.closeSaw() || book.shelfOf(log, nowMs) != it.shelf()) {
           book.keep(log, nowMs);
         }
@@ -92,6 +92,13 @@ public final class Upkeep {
       case NamesGiven names when names.recent(nowMs).findAny().isEmpty() -> table.remove(names);
       case RadiusHost host when !looksUsersUp(host, judge) -> table.remove(host);
       default -> {}
+    }
+  }
+
+  private void drop(Entry entry, Judge judge) {
+    table.remove(entry);
+    if (entry instanceof LineLog log) {
+      new HandedOverLines(book, judge).dropped(log);
     }
   }
 
@@ -110,7 +117,7 @@ public final class Upkeep {
           || (first instanceof LineLog log && !mayDrop(log, judge.nowMs(), oldestMint))) {
         return;
       }
-      table.remove(first);
+      drop(first, judge);
       left -= first.weight();
       leaveANote(first, judge);
     }

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import latchkey.model.Keyring;
-import latchkey.model.LoginName;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -36,7 +35,7 @@ record UpstreamRelay(TacacsDevice client, Prefix box, UpstreamServers servers) i
 
   @Override
   public boolean takes(String user) {
-    return !LoginName.hasSuffix(user);
+    return guard().isTheUpstreams(user);
   }
 
   @Override
