@@ -23,7 +23,11 @@ It costs one key exchange when a shared connection breaks.
 
 `-q` beats any `LogLevel`, and `-y` and `-E` send the sign elsewhere, so the host was still unreachable with those. A start of ssh over the shared connection now leaves all three out, also from a cluster such as `-4qE`. A login keeps them.
 A sign that needs no log was looked for first. `KnownHostsCommand` needs OpenSSH 8.5. A `ProxyCommand` runs through `$SHELL`, which a service account may lack. `sshpass` exits 6 at an unknown key, but so can a remote command.
-A wrapper in `ansible_ssh_executable` that adds `-q` itself still hides the sign.
+A wrapper in `ansible_ssh_executable` that added `-q` itself still hid the sign.
+
+**The sign is now a file that ssh opens**, and the rewriting of arguments is gone. ssh reads `GlobalKnownHostsFile` only on a connection of its own, and that option names a pipe which a thread watches. ssh cannot read to its end before the thread has noted it, so there is no race.
+`UserKnownHostsFile` would do too, but wrappers often set it, and only newer releases expand `%` in it. Having ssh write the host's key with `accept-new` would let it go on to a login at a host that nobody has checked. Access times are often turned off.
+A wrapper that sets `GlobalKnownHostsFile` ahead of its arguments hides the sign, as one that sets `ControlPath` hides the shared connection.
 
 ## Tests
 

@@ -30,9 +30,20 @@ One small file for each sign-in, kept for 30 days, and one mark for each at a lo
 | An expired sign-in of the Python client of 0.5.0 | Its id came from `whoami`, which refuses an expired one | A credential holds its own id, so the command reads it there. Python's note is now only the credential |
 | A sign-in of 0.5.0 that a new client replaced | It had no note, and was overwritten | Both clients note what they replace |
 
-A run with no writable home is still open, and `JobTokensTest` has it as a known issue. The cluster cannot tell its sign-ins from those of the same key on another machine, which must go on.
-A folder under `/tmp` would put a credential on the disk of someone who may have chosen to have none there, and a container's next step would not see it. So `logout` exits 1 and names the remedy.
+## A job with no writable home
+
+We first left this open, since a folder under `/tmp` would put a credential on the disk of someone who may have chosen to have none there. That was the wrong weighing: the shell that goes on is the harm, and the command's notes are sealed with the key anyway.
+
+| Option | Why not |
+|---|---|
+| Note only the sign-in's id | Only a sign-in can log itself out |
+| `logout` ends all of the key's sign-ins | It would end the same job's shells on other machines |
+| Use the temporary folder as the home | Runs would share a sign-in and change their login names, which 0.5.0's users do not expect |
+| **Only the notes go to the temporary folder** | Chosen |
+
+The folder's name is a hash of the key and the home's path, so two homes stay apart. The command reads it only if it is no link, has mode 0700 and can be written. Python's note is the credential itself, with mode 0600, as it is in a home.
+If `TMPDIR` cannot be written either, nothing on the machine says which sign-ins were made there. That is a row of the limits, and `logout` exits 1.
 
 ## Tests
 
-`JobTokensTest.aLogoutFindsTheSignInsThatWereReplacedToo` and the two after it, `test_client.py`, and the two cases of `PythonClientIT` that begin `aJobsLogout`.
+`JobTokensTest.aLogoutFindsTheSignInsThatWereReplacedToo` and the five after it, `test_client.py`, and the three cases of `PythonClientIT` that begin `aJobsLogout`.

@@ -1,11 +1,12 @@
 """Ansible's ssh connection, with a new token for each login."""
 
 import os
-import re
 import socket
 import subprocess
+import tempfile
+import threading
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any
 
 from ansible.errors import AnsibleError
@@ -27,31 +28,35 @@ extends_documentation_fragment: [latchkey.tokens.options, latchkey.tokens.option
 _METHODS = b"PreferredAuthentications=keyboard-interactive,password"
 
 # If the shared connection gives it no session, ssh makes its own. These stop that one at the host's
-# key, before a login that has no token, and with words that say so.
+# key, before a login that has no token.
 _NO_LOGIN = (
     "BatchMode=yes",
     "HostKeyAlias=latchkey-no-token",
     "StrictHostKeyChecking=yes",
     "NoHostAuthenticationForLocalhost=no",
-    "LogLevel=ERROR",
 )
-_TRIED_TO_LOG_IN = "host key is known for latchkey-no-token"
-# An argument's flags that take no value, and what follows them.
-_FLAGS = re.compile(rb"-([346AaCfGgKkMNnOpqrTtVvXxYy]*)(.*)", re.DOTALL)
 
 
-def _speaking_up(cmd: list[bytes]) -> Iterator[bytes]:
-    """Leaves out -q, -y and -E, which would keep those words from us."""
-    words = iter(cmd)
-    for word in words:
-        if word != b"-" and (parts := _FLAGS.fullmatch(word)):
-            flags, rest = parts.groups()
-            if rest == b"E":
-                next(words, None)
-            word = b"-" + flags.translate(None, b"qy") + (b"" if rest.startswith(b"E") else rest)
-            if word == b"-":
-                continue
-        yield word
+@contextmanager
+def _watched_file(folder: str) -> Iterator[tuple[str, threading.Event]]:
+    """Gives a path that reads as empty, and an event that is set before anyone has read it."""
+    with tempfile.TemporaryDirectory(prefix=".", dir=folder) as private:
+        path, opened = os.path.join(private, "watched"), threading.Event()
+        os.mkfifo(path)
+
+        def watch() -> None:
+            with open(path, "wb"):
+                opened.set()
+                # A later reader would wait for a writer.
+                os.unlink(path)
+
+        watcher = threading.Thread(target=watch, daemon=True)
+        watcher.start()
+        try:
+            yield path, opened
+        finally:
+            with suppress(FileNotFoundError), open(os.open(path, os.O_NONBLOCK), "rb"):
+                watcher.join()
 
 
 def _with_options(cmd: list[bytes], *options: str) -> list[bytes]:
@@ -102,8 +107,7 @@ class Connection(Minting, ssh.Connection):
             self._lending_the_key(),
         ):
             if is_logged_in and not self._got_no_session:
-                shared = _with_options(list(_speaking_up(cmd)), *_NO_LOGIN)
-                return self._run_shared(shared, *args, **kwargs)
+                return self._run_shared(cmd, *args, **kwargs)
             self._got_no_session = False
             minted = self._mint()
             self._note_shell(self._control_socket())
@@ -111,13 +115,16 @@ class Connection(Minting, ssh.Connection):
             return super()._bare_run(_with_options(cmd, f'User="{minted.user}"'), *args, **kwargs)
 
     def _run_shared(self, cmd: list[bytes], *args: Any, **kwargs: Any) -> Any:
-        try:
-            status, output, errors = super()._bare_run(cmd, *args, **kwargs)
-            if status == 0 or _TRIED_TO_LOG_IN.encode() not in errors:
-                return status, output, errors
-        except AnsibleError as error:
-            if _TRIED_TO_LOG_IN not in str(error):
-                raise
+        """ssh reads hosts' keys only on a connection of its own. Its log could be silenced."""
+        with _watched_file(os.path.dirname(self._control_socket())) as (keys, connected):
+            cmd = _with_options(cmd, *_NO_LOGIN, f'GlobalKnownHostsFile="{keys}"')
+            try:
+                status, output, errors = super()._bare_run(cmd, *args, **kwargs)
+                if status == 0 or not connected.is_set():
+                    return status, output, errors
+            except AnsibleError:
+                if not connected.is_set():
+                    raise
         # The command has not run. After this error Ansible starts it once more.
         self._got_no_session = True
         raise ssh.AnsibleControlPersistBrokenPipeError("the shared connection gave no session")

@@ -86,7 +86,7 @@ class SavedSignIn:
 class KeptSignIn:
     """A job's sign-in, shared so that all its processes get the same login names.
 
-    It goes only to a file that its owner alone can read. Failing that, it stays in memory.
+    It goes only to a file that its owner alone can read. Failing that, it is not shared.
     """
 
     def __init__(self, key: str, sign_in: Callable[[str], Json]) -> None:
@@ -130,18 +130,30 @@ class KeptSignIn:
 
     def _note(self, credential: str) -> None:
         """By this note `latchkey logout` can end the sign-in."""
-        notes = _folder() / ("sign-ins-" + _name_for(f"sign-ins of {self._key}"))
-        with suppress(OSError):
-            notes.mkdir(0o700, exist_ok=True)
-            with open(notes / f"{_name_for(credential)}.plain", "w", opener=_open_private) as note:
-                print(credential, file=note)
-            for old in notes.glob("*.plain"):
-                if old.stat().st_mtime < time.time() - _NOTES_KEPT_S:
-                    old.unlink()
+        whose, home = f"sign-ins of {self._key}", _folder()
+        temporary = os.environ.get("TMPDIR") or "/tmp"
+        places = [Path(home, "sign-ins-" + _name_for(whose))]
+        if sys.platform != "win32":
+            with suppress(OSError):
+                spare = _name_for(f"{whose} for {os.path.abspath(home)}")
+                places.append(Path(temporary, f"latchkey-sign-ins-{spare}"))
+        for notes in places:
+            with suppress(OSError):
+                return _note_in(notes, credential)
+
+
+def _note_in(notes: Path, credential: str) -> None:
+    notes.mkdir(0o700, exist_ok=True)
+    with open(notes / f"{_name_for(credential)}.plain", "w", opener=_open_private) as note:
+        print(credential, file=note)
+    with suppress(OSError):
+        for old in notes.glob("*.plain"):
+            if old.stat().st_mtime < time.time() - _NOTES_KEPT_S:
+                old.unlink()
 
 
 def _name_for(secret: str) -> str:
-    return hashlib.sha256(secret.encode()).hexdigest()[:16]
+    return hashlib.sha256(secret.encode(errors="replace")).hexdigest()[:16]
 
 
 def _kept_in(file: BinaryIO, refused: str | None) -> str | None:

@@ -87,7 +87,7 @@ final class Connection implements AutoCloseable {
       var request = SignInRequest.withKey(itsKey);
       job =
           new JobTokens(
-              new KeptSignIn(SavedSignIn.folder(), itsKey), () -> await(client.signIn(request)));
+              new KeptSignIn(new JobSignIns(itsKey)), () -> await(client.signIn(request)));
     }
     return job;
   }
@@ -121,7 +121,7 @@ final class Connection implements AutoCloseable {
     SignInReply signIn = await(client.signIn(request));
     SavedSignIn.of(servers, ca, signIn, request.key() != null).save();
     if (request.key() != null) {
-      new JobSignIns(SavedSignIn.folder(), request.key()).loggedIn(signIn);
+      new JobSignIns(request.key()).loggedIn(signIn);
     }
     return signIn;
   }

@@ -2,11 +2,13 @@ package latchkey.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -27,7 +29,8 @@ import tools.jackson.core.JacksonException;
  * Notes of the sign-ins that one key has made to mint with, so that a logout can end them all.
  *
  * <p>Each has a file, so no writer waits for another. The command seals its notes with the key. The
- * Python client, which has no cipher, writes the credential and a newline.
+ * Python client, which has no cipher, writes the credential and a newline. A note that the home
+ * does not take goes to a spare folder, among the temporary files.
  */
 final class JobSignIns {
   private static final String FOLDER = "sign-ins-";
@@ -40,12 +43,21 @@ final class JobSignIns {
 
   private final Keyring keyring;
   private final Path folder;
+  private final Path spare;
   private final Path shared;
   private final Path sharedByPython;
 
-  JobSignIns(Path home, String key) {
+  /** Those of this run's home. */
+  JobSignIns(String key) {
+    this(SavedSignIn.folder(), ScriptFolder.temporary(), key);
+  }
+
+  JobSignIns(Path home, Path temporary, String key) {
     keyring = Keyring.parse("v1:" + hash("kept sign-in " + key));
     folder = home.resolve(FOLDER + nameFor("sign-ins of " + key));
+    spare =
+        temporary.resolve(
+            "latchkey-" + FOLDER + nameFor("sign-ins of " + key + " for " + home.normalize()));
     shared = home.resolve("job-" + HexFormat.of().toHexDigits(keyring.ids()[0]) + ".sign-in");
     sharedByPython = home.resolve("python-" + nameFor("file of '" + key + "'") + ".sign-in");
   }
@@ -85,7 +97,7 @@ final class JobSignIns {
   void add(SignInReply signIn) throws IOException {
     write(signIn, SEALED);
     long oldestMs = System.currentTimeMillis() - KEPT.toMillis();
-    for (Path note : list(folder, NOT_ENDED)) {
+    for (Path note : notes(NOT_ENDED)) {
       if (note.toFile().lastModified() < oldestMs) {
         Files.deleteIfExists(note);
       }
@@ -94,36 +106,62 @@ final class JobSignIns {
 
   /** One may come twice. A shared one has no note if an earlier release made it. */
   List<SignInReply> notEnded() throws IOException {
-    List<Path> files = list(folder, NOT_ENDED);
+    List<Path> files = notes(NOT_ENDED);
     Stream.of(shared, sharedByPython).filter(Files::exists).forEach(files::add);
     return read(files);
   }
 
   /** Those of the last logout. All that they can still do is revoke themselves. */
   List<SignInReply> loggedOut() throws IOException {
-    return read(list(folder, "*" + LOGGED_OUT));
+    return read(notes("*" + LOGGED_OUT));
   }
 
   /** The job's next mint signs in afresh. */
   void ended(List<SignInReply> signIns, boolean revoked) throws IOException {
-    Files.deleteIfExists(shared);
-    Files.deleteIfExists(sharedByPython);
-    for (Path note : list(folder, "*" + LOGGED_OUT)) {
-      Files.deleteIfExists(note);
-    }
+    delete(Stream.of(shared, sharedByPython).filter(Files::exists).toList());
+    delete(notes("*" + LOGGED_OUT));
     for (SignInReply signIn : signIns) {
       if (!revoked) {
         write(signIn, LOGGED_OUT);
       }
-      Files.deleteIfExists(noteOf(signIn, SEALED));
-      Files.deleteIfExists(noteOf(signIn, PLAIN));
+      delete(notes(nameFor(signIn.credential()) + NOT_ENDED));
     }
   }
 
+  /** Anyone may have made a temporary folder. No other user's with this mode can be written. */
+  boolean hasASpareFolder() throws IOException {
+    return Files.isDirectory(spare, NOFOLLOW_LINKS)
+        && PosixFilePermissions.toString(Files.getPosixFilePermissions(spare)).equals("rwx------")
+        && Files.isWritable(spare);
+  }
+
+  private List<Path> notes(String glob) throws IOException {
+    List<Path> notes = list(folder, glob);
+    if (hasASpareFolder()) {
+      notes.addAll(list(spare, glob));
+    }
+    return notes;
+  }
+
   private void write(SignInReply signIn, String ending) throws IOException {
-    SecretFile.createFolder(folder);
-    Path draft = Files.createTempFile(folder, null, ".draft", SecretFile.OWNER_ONLY);
-    Files.move(Files.write(draft, seal(signIn)), noteOf(signIn, ending), ATOMIC_MOVE);
+    try {
+      writeTo(folder, signIn, ending);
+    } catch (IOException _) {
+      writeTo(spare, signIn, ending);
+    }
+  }
+
+  private void writeTo(Path place, SignInReply signIn, String ending) throws IOException {
+    SecretFile.createFolder(place);
+    Path draft = Files.createTempFile(place, null, ".draft", SecretFile.OWNER_ONLY);
+    Path note = place.resolve(nameFor(signIn.credential()) + ending);
+    Files.move(Files.write(draft, seal(signIn)), note, ATOMIC_MOVE);
+  }
+
+  private static void delete(List<Path> files) throws IOException {
+    for (Path file : files) {
+      Files.deleteIfExists(file);
+    }
   }
 
   private List<SignInReply> read(List<Path> files) throws IOException {
@@ -134,10 +172,6 @@ final class JobSignIns {
       (isPlain ? claimedBy(content) : open(content)).ifPresent(signIns::add);
     }
     return signIns;
-  }
-
-  private Path noteOf(SignInReply signIn, String ending) {
-    return folder.resolve(nameFor(signIn.credential()) + ending);
   }
 
   /** Without its newline it was not written in full. */

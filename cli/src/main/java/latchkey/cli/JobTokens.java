@@ -66,6 +66,7 @@ final class JobTokens {
       // Jobs often run with no home that they may write to.
       if (unkept == null || unkept.equals(refused)) {
         unkept = signIn.get();
+        kept.note(unkept);
       }
       return unkept;
     }

@@ -29,8 +29,17 @@ final class KeptSignIn {
 
   private final JobSignIns notes;
 
-  KeptSignIn(Path folder, String key) {
-    notes = new JobSignIns(folder, key);
+  KeptSignIn(JobSignIns notes) {
+    this.notes = notes;
+  }
+
+  /** Notes one that is not shared, if any folder takes the note. */
+  void note(SignInReply signIn) {
+    try {
+      notes.add(signIn);
+    } catch (IOException _) {
+      // A logout on such a machine says that it cannot end it.
+    }
   }
 
   /**

@@ -23,6 +23,7 @@ import latchkey.client.Client;
 import latchkey.client.ProblemException;
 import latchkey.config.SecretFile;
 import latchkey.model.Refusal;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -74,18 +75,19 @@ final class LogoutCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    JobSignIns job = key.get().map(it -> new JobSignIns(SavedSignIn.folder(), it)).orElse(null);
+    JobSignIns job = key.get().map(JobSignIns::new).orElse(null);
     var ofTheKey = new LinkedHashSet<SignInReply>();
     if (job != null) {
       ofTheKey.addAll(job.notEnded());
       ofTheKey.addAll(revoke ? job.loggedOut() : List.of());
     }
-    Optional<SavedSignIn> saved = SavedSignIn.load();
-    if (saved.isEmpty() && revoke) {
+    boolean hasAHome = job == null || Files.isExecutable(SavedSignIn.folder().resolve("."));
+    Optional<SavedSignIn> saved = hasAHome ? SavedSignIn.load() : Optional.empty();
+    if (hasAHome && saved.isEmpty() && revoke) {
       saved = SavedSignIn.load(SavedSignIn.loggedOutFile());
     }
     if (saved.isEmpty() && ofTheKey.isEmpty()) {
-      return reportNothingToEnd();
+      return reportNothingToEnd(job);
     }
     var signIns = new ArrayList<>(ofTheKey);
     saved.ifPresent(it -> signIns.add(it.signIn()));
@@ -123,10 +125,10 @@ final class LogoutCommand implements Callable<Integer> {
     }
   }
 
-  private int reportNothingToEnd() throws IOException {
-    if (key.get().isPresent() && !canKeepSignIns()) {
+  private int reportNothingToEnd(@Nullable JobSignIns job) throws IOException {
+    if (job != null && !job.hasASpareFolder() && !canKeepSignIns()) {
       throw new IllegalStateException(
-          "LATCHKEY_HOME cannot be written, so the job's sign-ins were not kept, and they go on. An admin can run: latchkey revoke NAME");
+          "LATCHKEY_HOME cannot be written, and TMPDIR has no note of the job's sign-ins, so any that it made go on. An admin can run: latchkey revoke NAME");
     }
     if (revoke) {
       throw new IllegalStateException(

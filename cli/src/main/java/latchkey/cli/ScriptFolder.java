@@ -1,6 +1,5 @@
 package latchkey.cli;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -16,10 +15,14 @@ final class ScriptFolder {
   private final Path folder;
 
   ScriptFolder() throws IOException {
-    String temporary =
-        requireNonNullElse(System.getenv("TMPDIR"), System.getProperty("java.io.tmpdir"));
-    folder = Files.createTempDirectory(Path.of(temporary).toAbsolutePath(), "latchkey-ssh");
+    folder = Files.createTempDirectory(temporary(), "latchkey-ssh");
     folder.toFile().deleteOnExit();
+  }
+
+  static Path temporary() {
+    String named = System.getenv("TMPDIR");
+    return Path.of(named == null || named.isEmpty() ? System.getProperty("java.io.tmpdir") : named)
+        .toAbsolutePath();
   }
 
   Path reserve(String name) {

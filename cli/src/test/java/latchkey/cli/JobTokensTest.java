@@ -19,7 +19,6 @@ import latchkey.client.ProblemException;
 import latchkey.model.Keyring;
 import latchkey.model.Refusal;
 import latchkey.model.SignIn;
-import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +32,7 @@ class JobTokensTest {
   private Instant now = Instant.EPOCH;
   private int signIns;
   @TempDir Path home;
+  @TempDir Path temporary;
 
   @Test
   void theRunsOfOneKeyShareASignInThatItsFileDoesNotShow() throws IOException {
@@ -105,7 +105,7 @@ class JobTokensTest {
     refusals.put("credential-1", Refusal.SIGN_IN_EXPIRED);
     run("key");
     run("another key");
-    var notes = new JobSignIns(home, "key");
+    var notes = notes("key");
 
     assertThat(notes.notEnded())
         .extracting(SignInReply::credential)
@@ -118,7 +118,7 @@ class JobTokensTest {
 
   @Test
   void aSignInThatAnEarlierReleaseKeptIsNotedWhenItIsReplaced() throws IOException {
-    var notes = new JobSignIns(home, "key");
+    var notes = notes("key");
     Files.write(notes.shared(), notes.seal(new SignInReply("old", "id", SIGN_INS_END)));
     refusals.put("old", Refusal.SIGN_IN_EXPIRED);
 
@@ -134,7 +134,7 @@ class JobTokensTest {
     var expired = new SignIn("job", 7, 1, 1, 1000);
     String credential = expired.credential(Keyring.generate(new Random(1)));
     Path kept = home.resolve("python-3f8a1dfa32aa19b1.sign-in");
-    var notes = new JobSignIns(home, "key");
+    var notes = notes("key");
 
     Files.writeString(kept, credential + "\n");
     assertThat(notes.notEnded())
@@ -149,12 +149,34 @@ class JobTokensTest {
   }
 
   @Test
-  @KnownIssue
   void aLogoutFindsTheSignInOfARunThatCouldKeepNone() throws IOException {
     home = Files.createFile(home.resolve("no folder"));
     run("key");
 
-    assertThat(new JobSignIns(home, "key").notEnded()).hasSize(1);
+    var notes = notes("key");
+    assertThat(notes.notEnded()).hasSize(1);
+    assertThat(new JobSignIns(home.resolve("another"), temporary, "key").notEnded()).isEmpty();
+    notes.ended(notes.notEnded(), false);
+    assertThat(notes.notEnded()).isEmpty();
+    assertThat(notes.loggedOut()).hasSize(1);
+  }
+
+  @Test
+  void aSpareFolderThatOthersMayWriteToIsNotRead() throws IOException {
+    home = Files.createFile(home.resolve("no folder"));
+    run("key");
+    try (var folders = Files.list(temporary)) {
+      assertThat(folders.findAny().orElseThrow().toFile().setWritable(true, false)).isTrue();
+    }
+
+    assertThat(notes("key").notEnded()).isEmpty();
+  }
+
+  @Test
+  void aRunMintsThoughNoFolderTakesANote() throws IOException {
+    home = temporary = Files.createFile(home.resolve("no folder"));
+
+    assertThat(run("key")).isEqualTo("job");
   }
 
   @Test
@@ -164,9 +186,13 @@ class JobTokensTest {
     assertThat(run("key")).isEqualTo("job");
   }
 
+  private JobSignIns notes(String key) {
+    return new JobSignIns(home, temporary, key);
+  }
+
   private JobTokens job(String key) {
     return new JobTokens(
-        new KeptSignIn(home, key),
+        new KeptSignIn(notes(key)),
         () -> new SignInReply("credential-" + ++signIns, "id", SIGN_INS_END));
   }
 

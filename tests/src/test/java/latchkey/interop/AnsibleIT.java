@@ -98,7 +98,7 @@ class AnsibleIT {
             home.resolve("breaks-the-shared-one"),
             """
             for socket in "$HOME"/.ansible/cp/*; do ssh -qF none -S "$socket" -O exit 127.0.0.1; rm -f "$socket"; done
-            exec ssh "$@"
+            exec ssh -q "$@"
             """);
     Files.writeString(
         home.resolve("tasks.yaml"),

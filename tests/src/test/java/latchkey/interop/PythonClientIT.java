@@ -118,6 +118,23 @@ class PythonClientIT {
   }
 
   @Test
+  void aJobsLogoutEndsThemThoughItHasNoHome() throws Exception {
+    String latchkey = Launcher.inShell(home);
+    String homeless = "export LATCHKEY_HOME=/dev/null/home TMPDIR=$HOME; ";
+    station.succeed(homeless + latchkey + " token " + DEVICE);
+    station.succeed(
+        homeless
+            + "python -c \"import latchkey; latchkey.Client().token('%s')\"".formatted(DEVICE));
+    assertThat(station.succeed("ls latchkey-sign-ins-*")).contains(".plain", ".sealed");
+
+    assertThat(station.succeed(homeless + latchkey + " logout")).contains("Signed out.");
+
+    assertThat(station.succeed("ls latchkey-sign-ins-*").lines())
+        .hasSize(2)
+        .allMatch(note -> note.endsWith(".logged-out"));
+  }
+
+  @Test
   void aJobsLogoutEndsWhatItMintedWithTheLabsOption() throws Exception {
     String latchkey = Launcher.inShell(home);
     station.succeed(latchkey + " token " + DEVICE + " --lab " + labDir);
