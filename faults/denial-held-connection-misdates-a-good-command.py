@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A good command waits through a server's pause of 4 s, on a connection that then gets a newer packet. The woken server must not
-deny the command because that packet is nearly 3 s old (P11). Its user has an old mark, and its shard is a round trip away."""
+deny the command because that packet is nearly 3 s old (P11). Its user has an old mark, and the server has not cached its line."""
 
 import os
 import signal
@@ -11,12 +11,12 @@ from traffic import Tac, p_author, pid, words
 
 
 def scenario(lab):
-    west, east, job = lab.server(0), lab.server(2), next(lab.jobs())
-    box = lab.device(2, "ios")
-    mark(lab, east, "revoke", token=Shell(lab, east, job, box, port="tty9").id)
+    west, job = lab.server(0), next(lab.jobs())
+    box, neighbour = lab.device(0, "ios"), lab.server(0, 1)
+    mark(lab, neighbour, "revoke", token=Shell(lab, neighbour, job, box, port="tty9").id)
 
     def trial(port, newer_packet_at_s):
-        shell = Shell(lab, east, job, box, port=port)
+        shell = Shell(lab, neighbour, job, box, port=port)
         link, command = Tac(west, box), p_author(shell.user, words("show version"), port)
         os.kill(pid(lab, west["id"]), signal.SIGSTOP)
         try:
@@ -38,4 +38,4 @@ def scenario(lab):
         check("the newer packet is 2.84 s old", trial(port, 1.16), "PASS")
 
 
-run(scenario, "--servers", "1", "--wan-rtt", "80ms")
+run(scenario, "--servers", "2", "--wan-rtt", "80ms")

@@ -28,7 +28,7 @@ Model testers of the core and of recorded runs found them. A paused, bursty or s
 - **Denying such a plain name at once after a pause**, if a mark had ended its login of the last 10 s. The script then passed. But seed 217 of the simulation and a model tester both showed a good shell denied after one ordinary pause: it had logged in on that port through another server.
   The late denial needs two stops and another region's device, so the new bug was the worse one, and we took this out.
 - **Repeating the shard's last denial while starved.** A model tester of the fix showed that it denied a new login on the same IOS port, 5 times of 5. It had not cured the starved script either, so it is gone.
-- **Denying every undated command after 0.1 s** was not built. Three devices in ten hold a connection, so each long pause would deny good commands. They get up to 0.5 s.
+- **Giving an undated command 0.5 s**, since each long pause might otherwise deny good ones. That bought fewer denials with a possible permit, and is [gone](k106-a-held-connection-hides-a-commands-age.md).
 - **Holding the device threads back until the lease has come** was not needed: 900 queued commands in each of eight pauses had no denial.
 
 ## A plain name, again
@@ -45,5 +45,3 @@ So after a lone stop of a second or more, the shard has until the server has run
 `revocation-starved-server-is-silent-to-a-revoked-shell` still fails. With 2% of a CPU, 78 and 13 of 480 denials were in time, on a busy machine with 32 CPUs in sight.
 We read each thread's time in the second run. The compiler had 62 ms, the loop 26, and each device thread about 10. So had each idle thread, since the lab starves a process with signals, which wake them all.
 Such a server runs for 60 ms in a device's 3 s. A real quota has no such signals, and was not tried.
-
-A command on a held connection, whose shell was revoked during a pause of over 2.75 s, can be answered up to 0.5 s after the server wakes. Its device may have given up by then.

@@ -22,6 +22,8 @@ The old code denied the good command 3 times of 3, and the new code none. With t
 ## The fix
 
 An older packet in one read now counts from the start of the stop. [K106](k106-an-owed-denial-comes-late.md) has the rule, and the same misdating made owed denials late.
-`ConnectionTest.aCommandIsNotDeniedForTheAgeOfALaterOneOnItsConnection` has the run's times.
+`ConnectionTest.norIsACommandDeniedSoonerForTheAgeOfALaterOne` has the run's times.
+
+Such a command first got 0.5 s, and [now gets 0.1 s](k106-a-held-connection-hides-a-commands-age.md). That is only 18 ms more than it had in CI's run, so a slow server can still deny it. No server can know that it has longer.
 
 A failed cluster test now keeps its folder, and a failed drill prints every example that it has, each once. It used to print the same one three times.

@@ -29,9 +29,6 @@ public final class Deadlines {
   /** Once the process has run for so long since a request arrived, it owes an answer in time. */
   private static final long TIME_TO_ASK_MS = 100;
 
-  /** For a lease and a read, where it is not known when the device may give up. */
-  private static final long UNDATED_TRY_MS = 500;
-
   private static final long WAY_BACK_MS = 200;
 
   /** A burst may end this much sooner than the last one did. */
@@ -143,7 +140,7 @@ public final class Deadlines {
             TRY_MS - (reading.runningMs() - request.whenRead().runningMs()),
             beforeAStop(endMs - nowMs, reading));
     if (mayGiveUpAtAnyMoment(request, nowMs)) {
-      leftMs = Math.min(leftMs, UNDATED_TRY_MS - ranMs);
+      leftMs = Math.min(leftMs, TIME_TO_ASK_MS - ranMs);
     }
     if (leftMs <= 0 && ranMs < TIME_TO_ASK_MS && request.seemsGood().getAsBoolean()) {
       leftMs = Math.min(TIME_TO_ASK_MS - ranMs, Pauses.ASK_EVERY_MS); // A mark may come.

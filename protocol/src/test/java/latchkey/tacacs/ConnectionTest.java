@@ -171,27 +171,20 @@ class ConnectionTest {
   }
 
   @Test
-  void aCommandIsNotDeniedForTheAgeOfALaterOneOnItsConnection() {
-    var older = heldBehindANewerPacket(4000, 2840);
-
-    assertDeniedAfter(550, older);
-  }
-
-  @Test
-  void norDoesALaterOneDelayItsDenial() {
+  void aLaterPacketOnItsConnectionDoesNotDelayACommandsDenial() {
     var older = heldBehindANewerPacket(2400, 100);
 
     assertDeniedAfter(150, older);
   }
 
-  @KnownIssue
   @Test
   void norAfterALongerPauseWhenItMayBeJustUnderThreeSecondsOld() {
-    var older = heldBehindANewerPacket(4000, 100);
+    assertDeniedAfter(100, heldBehindANewerPacket(4000, 100));
+  }
 
-    wire.pass(100);
-
-    assertThat(older).isDone();
+  @Test
+  void norIsACommandDeniedSoonerForTheAgeOfALaterOne() {
+    assertDeniedAfter(100, heldBehindANewerPacket(4000, 2840));
   }
 
   @KnownIssue

@@ -133,7 +133,7 @@ final class Cluster {
         region(request.region()).storeMayBeDown.overlap(when)
             || region(request.home()).storeMayBeDown.overlap(when)
             || mayMissHome(request)
-            || servers.mayHaveHadNoTime(server, when)
+            || servers.mayHaveHadNoTime(server, when, sharesAConnection(request))
             || (servers.mayReachNobody(server, when)
                 && (request.answer() != Answer.NO || !hasNoFallback(request)));
     return unsure ? Cause.FAULT : null;
@@ -176,6 +176,11 @@ final class Cluster {
   boolean hasNoFallback(Request request) {
     return request.owner() instanceof Session session
         && run.devices().get(session.device()).noFallback();
+  }
+
+  private boolean sharesAConnection(Request request) {
+    return request.owner() instanceof Session session
+        && run.devices().get(session.device()).singleConnect();
   }
 
   boolean mayMeetBadMember(Request request) {

@@ -23,11 +23,19 @@ final class Servers {
       return Damage.endsProcess(fault);
     }
 
-    boolean leftNoTime(Span when) {
+    boolean leftNoTime(Span when, boolean sharesAConnection) {
       return fault.action() == Fault.Action.PAUSE
           && fault.beginUs() <= when.toUs()
           && (wokeJustBefore(Times.LEAST_PATIENCE, when)
-              || wokeJustBefore(Times.USUAL_PATIENCE, when));
+              || wokeJustBefore(Times.USUAL_PATIENCE, when)
+              || (sharesAConnection && hidItsAge(when)));
+    }
+
+    /** For all that the server knows, a packet behind which another came is as old as the pause. */
+    private boolean hidItsAge(Span when) {
+      return when.fromUs() <= fault.undoneUs()
+          && when.toUs() - fault.beginUs() >= Times.LEAST_PATIENCE - Times.LAST_MOMENT
+          && when.toUs() <= fault.undoneUs() + Times.TO_WAKE;
     }
 
     private boolean wokeJustBefore(long patienceUs, Span when) {
@@ -139,8 +147,9 @@ final class Servers {
    * Whether it had to answer before it could judge, because it came out of a pause just before the
    * device might have run the command.
    */
-  boolean mayHaveHadNoTime(int server, Span when) {
-    return absences.get(server).stream().anyMatch(absence -> absence.leftNoTime(when));
+  boolean mayHaveHadNoTime(int server, Span when, boolean sharesAConnection) {
+    return absences.get(server).stream()
+        .anyMatch(absence -> absence.leftNoTime(when, sharesAConnection));
   }
 
   private static boolean impairs(FaultSpan fault, Span when) {

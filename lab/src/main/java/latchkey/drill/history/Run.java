@@ -43,6 +43,12 @@ public record Run(
    * A device, its platform's name in the lab file, and the position of its home region.
    *
    * @param noFallback whether it runs a command only on a yes
+   * @param singleConnect whether all its shells share one connection
    */
-  public record Device(String name, String platform, int region, @Since(2) boolean noFallback) {}
+  public record Device(
+      String name,
+      String platform,
+      int region,
+      @Since(2) boolean noFallback,
+      @Since(6) boolean singleConnect) {}
 }

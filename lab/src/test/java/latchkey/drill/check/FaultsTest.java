@@ -110,8 +110,22 @@ class FaultsTest {
   void aServerThatStoodStillMayDenyOnlyWhenItsTimeIsUp(
       Fault.Action action, double until, double took, boolean excused) {
     drill.hit(action, "west-server-0", 5.01, until);
+
+    assertThat(isADenialExcused(IOS, took)).isEqualTo(excused);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, 4.1, true", "8.5, 4.4, false", "7, 2.1, false"})
+  void orOnASharedConnectionJustAfterAPauseThatMayHaveUsedItUp(
+      double until, double took, boolean excused) {
+    drill.hit(Fault.Action.PAUSE, "west-server-0", 5.01, until);
+
+    assertThat(isADenialExcused(Script.SINGLE_CONNECT, took)).isEqualTo(excused);
+  }
+
+  private boolean isADenialExcused(int device, double took) {
     drill
-        .logIn(IOS, 1)
+        .logIn(device, 1)
         .add(
             new Exchange(
                 Exchange.Kind.COMMAND,
@@ -123,8 +137,7 @@ class FaultsTest {
                 (int) Script.us(took),
                 NO,
                 ""));
-
-    assertThat(drill.violations().contains(WRONG_DENIAL)).isNotEqualTo(excused);
+    return !drill.violations().contains(WRONG_DENIAL);
   }
 
   @Test

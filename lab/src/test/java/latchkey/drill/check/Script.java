@@ -45,6 +45,9 @@ public final class Script {
   /** An IOS device that runs a command only on a yes. */
   public static final int NO_FALLBACK = 4;
 
+  /** An IOS device that keeps one connection. */
+  public static final int SINGLE_CONNECT = 5;
+
   public static final int SHOW = 0;
   public static final int CONFIGURE = 1;
   public static final int HOSTILE = 2;
@@ -58,8 +61,10 @@ public final class Script {
   private static final List<Run.Device> DEVICES =
       Stream.concat(
               Stream.of("ios", "nxos", "linux", "junos")
-                  .map(platform -> new Run.Device(platform + "-0", platform, WEST, false)),
-              Stream.of(new Run.Device("ios-1", "ios", WEST, true)))
+                  .map(platform -> new Run.Device(platform + "-0", platform, WEST, false, false)),
+              Stream.of(
+                  new Run.Device("ios-1", "ios", WEST, true, false),
+                  new Run.Device("ios-2", "ios", WEST, false, true)))
           .toList();
 
   private final List<Entry> entries = new ArrayList<>();

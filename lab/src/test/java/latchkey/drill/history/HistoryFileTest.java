@@ -99,7 +99,8 @@ class HistoryFileTest {
                         + "02028f4e28880e009003000e746f6b656e3a310000000000190604000100021c776573742d646972"
                         + "6563746f72790204060800000000"));
     var history = History.open(List.of(file));
-    assertThat(history.run().devices()).containsExactly(new Run.Device("leaf", "nxos", 0, false));
+    assertThat(history.run().devices())
+        .containsExactly(new Run.Device("leaf", "nxos", 0, false, false));
     assertThat(entries(history))
         .containsExactly(
             new Session(

@@ -5,10 +5,10 @@ import static latchkey.drill.history.Clock.SECOND;
 
 import java.net.InetAddress;
 import java.util.BitSet;
-import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import latchkey.config.LabFile;
 import latchkey.drill.history.Answer;
+import latchkey.drill.load.plan.Habits;
 import latchkey.drill.load.plan.Part;
 import latchkey.drill.load.plan.Servers;
 import latchkey.drill.load.plan.Stage;
@@ -51,8 +51,7 @@ final class Device {
   /** A busy device is played by several threads, of which this one has the given part. */
   Device(Stage stage, int position, Part part) {
     Workload workload = stage.plan().workload();
-    // Every thread that plays it must draw the same habits.
-    var habits = new SplittableRandom(workload.seed() * 1_000_000_007 + position).split();
+    Habits habits = Habits.of(workload, position);
     this.part = part;
     LabFile.Device facts = stage.plan().lab().devices().get(position);
     this.position = position;
@@ -63,15 +62,16 @@ final class Device {
     address = InetAddress.ofLiteral(facts.address());
     key = facts.secret().getBytes(UTF_8);
     servers = stage.plan().servers(region);
-    timeoutUs = habits.nextInt(3, 6) * SECOND;
-    spreads = habits.nextDouble() < workload.spreadShare();
-    singleConnect = habits.nextDouble() < workload.singleConnectShare() && !spreads;
-    sendsStops = habits.nextDouble() >= workload.noStopShare();
-    server = stage.plan().firstServer(region, habits);
+    timeoutUs = habits.timeoutUs();
+    spreads = habits.spreads();
+    singleConnect = habits.singleConnect();
+    sendsStops = habits.sendsStops();
+    RandomGenerator random = habits.servers();
+    server = stage.plan().firstServer(region, random);
     this.stage = stage;
     abroad =
         workload.standInShare() > 0
-            ? stage.plan().firstServer(stage.plan().otherRegion(region, habits), habits)
+            ? stage.plan().firstServer(stage.plan().otherRegion(region, random), random)
             : -1;
   }
 

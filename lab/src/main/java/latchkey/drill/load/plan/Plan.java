@@ -8,6 +8,7 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.config.LabFile;
 import latchkey.drill.history.Run;
@@ -168,15 +169,17 @@ public final class Plan {
         regions,
         servers,
         principals,
-        lab.devices().stream()
-            .map(
-                it ->
-                    new Run.Device(
-                        it.name(),
-                        it.platform(),
-                        region(it.region()),
-                        Boolean.TRUE.equals(it.noFallback())))
-            .toList(),
+        IntStream.range(0, lab.devices().size()).mapToObj(this::factsOf).toList(),
         commands());
+  }
+
+  private Run.Device factsOf(int device) {
+    LabFile.Device it = lab.devices().get(device);
+    return new Run.Device(
+        it.name(),
+        it.platform(),
+        region(it.region()),
+        Boolean.TRUE.equals(it.noFallback()),
+        Habits.of(workload, device).singleConnect());
   }
 }
