@@ -57,22 +57,24 @@ public final class Table<K, V> {
     return filledBuckets().stream().map(Map::values).toList();
   }
 
-  /** The values that the other has not, at the cost of the buckets that the two do not share. */
+  /**
+   * The values that the other has not, at the cost of the buckets that the two do not share. A
+   * caller that wants only a few pays only for those.
+   */
   @SuppressWarnings("ReferenceEquality")
   public Stream<V> notIn(Table<K, V> other) {
-    var values = new ArrayList<V>();
+    var unshared = new ArrayList<Map<K, V>>();
     Object[] own = buckets.toArray();
     Object[] theirs = other.buckets.toArray();
     for (int bucket = 0; bucket < own.length; bucket++) {
       if (own[bucket] != theirs[bucket]) {
-        for (Map.Entry<K, V> entry : buckets.get(bucket).entrySet()) {
-          if (!Objects.equals(entry.getValue(), other.get(entry.getKey()))) {
-            values.add(entry.getValue());
-          }
-        }
+        unshared.add(buckets.get(bucket));
       }
     }
-    return values.stream();
+    return unshared.stream()
+        .flatMap(bucket -> bucket.entrySet().stream())
+        .filter(entry -> !Objects.equals(entry.getValue(), other.get(entry.getKey())))
+        .map(Map.Entry::getValue);
   }
 
   public Editor edit() {

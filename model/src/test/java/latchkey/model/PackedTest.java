@@ -37,6 +37,17 @@ class PackedTest {
   }
 
   @Test
+  void aSampleOfWhatIsNewDecodesOnlyThatSample() {
+    Table<String, String> table = unpack(pack(tableOf(KEYS), 5));
+    coded.clear();
+
+    List<String> sample = table.notIn(Table.empty()).limit(16).toList();
+
+    assertThat(sample).hasSize(16);
+    assertThat(coded).hasSizeLessThan(32);
+  }
+
+  @Test
   void anotherLevelEncodesEverythingAgain() {
     Table<String, String> table = unpack(pack(tableOf(KEYS), 5));
     coded.clear();
