@@ -35,6 +35,8 @@ Our first plan took such groups out of the region's copy of the estate. A region
 
 Once it binds, rounds confirm on it, so the region serves whether or not a cut follows. It goes through the witness's log, so no restart lifts it. A command in doubt waits for up to 1.5 s, in case the deltas come.
 
+A region learns of a change up to 0.45 s after its save, and of a cut only afterwards. So a mark that was 2 s old at the cut could seem younger, and was permitted. When a cut is found, whatever has been lacking for 1.1 s therefore binds too.
+
 ## The members are down, and the servers restart
 
 A server kept what it had fetched for a silent witness only in memory. It now also writes that beside its snapshots, and takes no lease until the witness has it.

@@ -15,6 +15,9 @@ We did not put the rule in `Marks` for every caller. Several test for a lock wit
 
 `CatchUpTest.aLockThatCameAndWentInTheCutEndsNoLaterShell` fails without the fix. `butASecondLockDoes` guards the other side.
 
-## What is left
+## Sign-ins, mints and look-ups
 
-A look-up before a login names no sign-in, so it is still refused while the catch-up has the lock and lacks the unlock.
+These were still refused while the view had the lock. Our belief that notices carry no unlocks was wrong: they do, but the view's word and theirs were asked apart, and either could refuse.
+A lock on a principal now counts only if it stands in the view with the notices applied. A job that signs in then gets the notices' index, so the shard's rule above lets it in. `MarksAheadTest.anUnlockThatCameAheadHolds` fails without this. It was not run on a lab.
+
+A region that has the lock, and no word yet of the unlock, must refuse: it has had the same input as if there were none. An unlock of a device or a key waits for its delta, as a new device does.

@@ -18,7 +18,13 @@
 
 **Cost.** The leader assembles each image twice. While it knows of a higher index that it cannot take, its region refuses.
 
-**What is left.** Two histories that differ in no mark, only in an edit of policy, still pass.
+## Two histories that differ only in policy
+
+These still passed, so a region took back a grant that had been removed. A source forgot the chain of an index together with its delta, which is just when it sends an image.
+
+A source now keeps its last million chains, in 8 MB at most. A witness with no majority sends its own with each request, and gets no image from a source that had another there. `DivergenceTest.norAnEditOfPolicy` fails without this. It was not run on a lab.
+
+**What is left.** The chains are in memory. A source that has restarted from a later snapshot, or has itself taken an image, cannot compare, and its image is taken. Refusing it would stop a sound region that is far behind, for the sake of a directory that has lost saved changes. Keeping the chains on every member's disk would settle the restart.
 
 ## Two neighbours
 

@@ -25,6 +25,9 @@ final class Debts {
 
   private static final long TIME_FOR_AN_OUTLINE_MS = 3000;
 
+  /** A change is saved a while before a round names it, and a cut comes a while after the last. */
+  private static final long MAY_BE_DUE_MS = 1100;
+
   private record Named(long index, long atMs) {}
 
   private final Loop loop;
@@ -34,6 +37,7 @@ final class Debts {
   private final HandedPages handed;
   private final Deque<Named> named = new ArrayDeque<>();
   private long cutAtMs = Long.MIN_VALUE / 2;
+  private long connectedAtMs = Long.MIN_VALUE / 2;
 
   Debts(Loop loop, Replica<StoreCommand> replica, StoreState state, HandedPages handed) {
     this.loop = loop;
@@ -45,6 +49,7 @@ final class Debts {
 
   /** The region is cut off now, or may have been until now. */
   void wasCut() {
+    owe(lackedSince(connectedAtMs - MAY_BE_DUE_MS));
     cutAtMs = loop.monotonicMs();
     named.clear();
   }
@@ -56,13 +61,8 @@ final class Debts {
     if (!Feature.NOTICES_EVERYWHERE.isOnAt(state.level())) {
       return;
     }
-    long overdue = lackedSince(sentAtMs - CONNECTED_MS);
-    if (overdue != 0 && sentAtMs >= cutAtMs + LAST_CALL_MS) {
-      handed.enforceOutlines();
-    }
-    if (overdue > state.owedIndex() && sentAtMs >= cutAtMs + HEALED_MS) {
-      var _ = replica.submit(new StoreCommand.Overtaken(overdue)); // Or else at the next round.
-    }
+    connectedAtMs = Math.max(connectedAtMs, sentAtMs);
+    owe(lackedSince(sentAtMs - CONNECTED_MS));
     if (savedIndex > mirror.outlined()) {
       named.add(new Named(savedIndex, loop.monotonicMs()));
     }
@@ -73,6 +73,15 @@ final class Debts {
     return handed.outlinesAreDue()
         || (lackedSince(nowMs - PATIENCE_MS) != 0
             && nowMs >= cutAtMs + LAST_CALL_MS - TIME_FOR_AN_OUTLINE_MS);
+  }
+
+  private void owe(long index) {
+    if (index != 0 && connectedAtMs >= cutAtMs + LAST_CALL_MS) {
+      handed.enforceOutlines();
+    }
+    if (index > state.owedIndex() && connectedAtMs >= cutAtMs + HEALED_MS) {
+      var _ = replica.submit(new StoreCommand.Overtaken(index));
+    }
   }
 
   /** The highest index that was named by then and is still lacking, or 0. */

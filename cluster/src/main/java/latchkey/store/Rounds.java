@@ -18,6 +18,7 @@ import latchkey.consensus.Surroundings;
 import latchkey.directory.Applied;
 import latchkey.directory.DirectoryClient;
 import latchkey.directory.Uptake;
+import latchkey.feed.Chain;
 import latchkey.feed.Download;
 import latchkey.feed.Mirror;
 import latchkey.feed.Page;
@@ -217,15 +218,18 @@ final class Rounds {
   /**
    * An image cannot be checked against this mirror's history, and its sender may have diverged. So
    * while the directory answers, one is taken only once two of its members have come as far.
+   * Otherwise the sender is asked to compare the two histories.
    */
   private CompletableFuture<Page> pageFrom(String source, Want want) {
     images.fetchingFrom(source);
+    boolean compared = misses >= MISSES_FOR_A_CUT;
+    long chain = compared && want.after() == mirror.index() ? mirror.view().chain() : Chain.UNKNOWN;
     return requireNonNull(sources.get(source))
-        .page(source, want)
+        .page(source, new Want(want.after(), want.image(), want.part(), chain))
         .thenCompose(
             page ->
                 page instanceof Page.Part part
-                    ? awaitAgreement(source, part.index())
+                    ? awaitAgreement(source, part.index(), compared)
                         .thenApply(agreed -> agreed ? page : refuseImageOf(source))
                     : completedFuture(page));
   }
@@ -234,8 +238,8 @@ final class Rounds {
    * Where the link to the leader's region is cut, the local member lags for good. The leader can
    * then be asked through the third, and speaks for two.
    */
-  private CompletableFuture<Boolean> awaitAgreement(String source, long index) {
-    BooleanSupplier agreed = () -> agreedIndex >= index || misses >= MISSES_FOR_A_CUT;
+  private CompletableFuture<Boolean> awaitAgreement(String source, long index, boolean compared) {
+    BooleanSupplier agreed = () -> agreedIndex >= index || (compared && misses >= MISSES_FOR_A_CUT);
     if (anySilent && !agreed.getAsBoolean()) {
       directory
           .indexOfAMajority()

@@ -1,5 +1,6 @@
 package latchkey.feed;
 
+import java.util.function.Function;
 import latchkey.model.Authority;
 import latchkey.model.Device;
 import latchkey.model.Estate;
@@ -48,7 +49,7 @@ public record Knowledge(LocalLocks localLocks, Outlook outlook, View view) {
                 && !outlook.movesAnyBoxOf(now, view.index())));
   }
 
-  /** The view with every known mark. It serves to judge logins, and for nothing else. */
+  /** The view with every known mark. It serves to judge logins and locks, and for nothing else. */
   public View forLogins() {
     return outlook.marksOver(view);
   }
@@ -61,17 +62,20 @@ public record Knowledge(LocalLocks localLocks, Outlook outlook, View view) {
   public @Nullable Refusal againstUse(SignIn signIn, long nowMs) {
     return localLocks.holds(signIn.principal())
         ? Refusal.LOCKED
-        : orAhead(view.againstUse(signIn, nowMs), signIn);
+        : orAhead(inView(it -> it.againstUse(signIn, nowMs)), signIn);
   }
 
   /** The saved mark that has killed this sign-in, or that one may have; or null. */
   public @Nullable Refusal markOn(SignIn signIn) {
-    return orAhead(view.marks().against(signIn), signIn);
+    return orAhead(inView(it -> it.marks().against(signIn)), signIn);
   }
 
-  /** The epoch of a sign-in that begins now. A revocation that came ahead is older. */
+  /** The epoch of a sign-in that begins now. A revocation or an unlock that came ahead is older. */
   public long epochFor(String principal) {
-    return Math.max(view.index(), outlook.marks().newestOnSignIns(principal));
+    return outlook.marks().newestOnSignIns(principal) != 0
+            || view.marks().lockOn(Subject.principal(principal)) != 0
+        ? index()
+        : view.index();
   }
 
   /** Whether an outline says that something may have been taken from the two, but not what. */
@@ -83,7 +87,7 @@ public record Knowledge(LocalLocks localLocks, Outlook outlook, View view) {
   public @Nullable Refusal lockOn(String principal, String device) {
     Refusal lock = localLocks.against(principal, device);
     lock = lock != null ? lock : lockIn(outlook.marks(), principal, device);
-    lock = lock != null ? lock : lockIn(view.marks(), principal, device);
+    lock = lock != null ? lock : inView(it -> lockIn(it.marks(), principal, device));
     return lock == null && doubts(principal, device) ? Refusal.NO_LEASE : lock;
   }
 
@@ -101,6 +105,12 @@ public record Knowledge(LocalLocks localLocks, Outlook outlook, View view) {
             && (outlook.revokesAnythingOf(principal)
                 || view.estate().lineages().namesBehind(device).stream()
                     .anyMatch(it -> outlook.marks().newestOnTokens(principal, it) != 0)));
+  }
+
+  /** The view's word, unless that is a principal's or a key's lock which a notice has lifted. */
+  public @Nullable Refusal inView(Function<View, @Nullable Refusal> judge) {
+    Refusal refusal = judge.apply(view);
+    return refusal == Refusal.LOCKED && !isWhole() ? judge.apply(forLogins()) : refusal;
   }
 
   private @Nullable Refusal orAhead(@Nullable Refusal byTheView, SignIn signIn) {

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -44,12 +45,14 @@ public final class Publisher implements Mirror.Listener {
   private final Mirror mirror;
   private final NavigableMap<Long, Link> tail = new TreeMap<>();
   private final Deque<Offer> offers = new ArrayDeque<>();
+  private PastChains past;
   private long tailBytes;
   private long chain;
 
   private Publisher(Mirror mirror) {
     this.mirror = mirror;
     chain = mirror.view().chain();
+    past = new PastChains(mirror.view());
   }
 
   public static Publisher of(Mirror mirror, Loop loop) {
@@ -59,10 +62,16 @@ public final class Publisher implements Mirror.Listener {
     return publisher;
   }
 
-  /** The next page for a follower. It holds no deltas if the follower is not behind. */
+  /**
+   * The next page for a follower. It holds no deltas if the follower is not behind, or has another
+   * history.
+   */
   public Page page(Want want) {
     if (want.after() >= mirror.index() || replays(want.after())) {
       return deltas(want.after(), PAGE_BYTES);
+    }
+    if (Chain.differ(past.at(want.after()), want.chain())) {
+      return new Page.Deltas(want.after(), List.of(), past.at(want.after()));
     }
     for (Offer offer : offers) {
       if (offer.image.index() == want.image() && want.part() < offer.image.partCount()) {
@@ -119,6 +128,7 @@ public final class Publisher implements Mirror.Listener {
   public void stepped(View view, byte[] delta) {
     tail.put(view.index(), new Link(chain, delta));
     chain = view.chain();
+    past.add(view);
     tailBytes += delta.length + BYTES_PER_DELTA;
     offers.forEach(offer -> offer.bytesSince += delta.length + BYTES_PER_DELTA);
     while (tailBytes > TAIL_BYTES) {
@@ -130,6 +140,7 @@ public final class Publisher implements Mirror.Listener {
   @Override
   public void jumped(View view) {
     chain = view.chain();
+    past = new PastChains(view);
     tail.clear();
     tailBytes = 0;
     offers.clear();

@@ -11,6 +11,7 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.Consumer;
+import latchkey.model.Edit;
 import latchkey.model.Platform;
 import latchkey.model.Subject;
 import latchkey.simulation.world.Member;
@@ -100,6 +101,30 @@ class DivergenceTest {
         .isPositive();
   }
 
+  @InWorlds
+  void norAnEditOfPolicy(long seed) {
+    var world = World.threeRegions(seed);
+    RestoresTest.restoreWestBesideALaggingEast(
+        world, () -> ImagesTest.outrunTheDeltas(world, CENTRAL));
+    vouchForTheWest(world, Member::kill);
+    world.region(EAST).apply(new Edit.RemoveGrant(Population.GRANT.name()));
+    world.runFor(ofSeconds(2));
+    world.directory().forEach(Member::kill);
+
+    world.heal();
+    world.runFor(ofSeconds(15));
+
+    assertThat(world.region(EAST).server().view().estate().policy().grants()).isEmpty();
+  }
+
+  private static void vouchForTheWest(World world, Consumer<Member> away) {
+    away.accept(world.directory().get(CENTRAL.number()));
+    Member restored = world.directory().get(WEST.number());
+    restored.giveUpLaterEntries();
+    restored.vouchForDisk();
+    world.runFor(ofSeconds(8));
+  }
+
   private static Shell loseWhatTheCentreHas(World world, Runnable write, Consumer<Member> away) {
     return loseWhatTheCentreHas(world, write, away, () -> {});
   }
@@ -113,11 +138,7 @@ class DivergenceTest {
       World world, Runnable write, Consumer<Member> away, Runnable beforeTheHeal) {
     Shell shell = world.region(CENTRAL).logIn(DEPLOY, Population.device(CENTRAL, Platform.IOS));
     RestoresTest.restoreWestBesideALaggingEast(world, write);
-    away.accept(world.directory().get(CENTRAL.number()));
-    Member restored = world.directory().get(WEST.number());
-    restored.giveUpLaterEntries();
-    restored.vouchForDisk();
-    world.runFor(ofSeconds(8));
+    vouchForTheWest(world, away);
     world.region(EAST).lock(Subject.principal(DEPLOY));
     beforeTheHeal.run();
     world.heal();

@@ -167,7 +167,20 @@ class LateRegionTest {
   }
 
   @Test
-  void norDoesOneThatIsCutAgainInAHealsFlood() {
+  void butOneThatIsCutAtTheDeadlineHasTheMark() {
+    Shell shell = west.logIn(MONITOR, ROUTER);
+    thinTheLink();
+    east.revoke(shell);
+    world.runFor(ofSeconds(2));
+
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(15));
+
+    assertThat(shell.run(COMMAND)).isEqualTo(REVOKED);
+  }
+
+  @Test
+  void aSecondCutEarlyInAHealsFloodPutsNobodyInDoubt() {
     Shell shell = west.logIn(MONITOR, ROUTER);
     world.cutOff(WEST);
     IntStream.range(0, 5).forEach(number -> flood(world, MONITOR, number));

@@ -373,6 +373,28 @@ class MarksAheadTest {
     assertStillBehind();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUnlockThatCameAheadHolds(boolean isLockedAgain) {
+    Subject job = Subject.principal(BACKUP);
+    var old = west.signIn(BACKUP);
+    long lock = east.lock(job);
+    world.runFor(ofSeconds(2));
+    healAfter(() -> assertThat(east.unlock(job, lock)).isEqualTo(SAVED));
+
+    var signIn = west.signIn(BACKUP);
+    Shell shell = west.logIn(signIn, ROUTER);
+    if (isLockedAgain) {
+      east.lock(job);
+      world.runFor(ofSeconds(2));
+    }
+
+    Outcome expected = isLockedAgain ? LOCKED : PERMITTED;
+    assertThat(shell.run(COMMAND)).isEqualTo(expected);
+    assertThat(west.tryMint(old, ROUTER)).isEqualTo(isLockedAgain ? LOCKED : REVOKED);
+    assertStillBehind();
+  }
+
   @KnownIssue
   @Test
   void aRenamedDeviceNeedNotWaitForItsEdit() {

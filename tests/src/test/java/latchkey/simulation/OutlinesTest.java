@@ -1,0 +1,209 @@
+package latchkey.simulation;
+
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import latchkey.feed.Delta;
+import latchkey.feed.Knowledge;
+import latchkey.feed.Mirror;
+import latchkey.feed.Notices;
+import latchkey.feed.Page;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Estate;
+import latchkey.model.Grant;
+import latchkey.model.LocalLocks;
+import latchkey.model.Mark;
+import latchkey.model.Occasion;
+import latchkey.model.Platform;
+import latchkey.model.Prefix;
+import latchkey.model.Principal;
+import latchkey.model.Refused;
+import latchkey.model.Role;
+import latchkey.model.SignIn;
+import latchkey.model.SsoIdentity;
+import latchkey.model.Subject;
+import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Region;
+import latchkey.wire.Level;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What outlines tell a mirror, beside what the deltas do. */
+class OutlinesTest {
+  private static final int PEOPLE = 150;
+  private static final int DEVICES = 150;
+
+  private final Mirror directory = new Mirror();
+  private final Notices notices = Notices.of(directory);
+  private final Mirror behind = new Mirror();
+  private final List<SignIn> revoked = new ArrayList<>();
+  private SplittableRandom random = new SplittableRandom(0);
+
+  @BeforeEach
+  void populate() {
+    directory.step(new Delta.Raised(Level.NEWEST));
+    directory.step(new Delta.Edited(Population.edits()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void theyPermitNothingThatTheDeltasForbid(long seed) {
+    random = new SplittableRandom(seed);
+    edit(Stream.of(new Edit.RemoveGrant(Population.GRANT.name())));
+    edit(IntStream.range(0, 4).mapToObj(this::role));
+    IntStream.range(0, 30).forEach(_ -> changeSomething());
+    behind.jumpTo(directory.view());
+    int permits = 0;
+
+    for (int step = 0; step < 40; step++) {
+      IntStream.range(0, 1 + random.nextInt(4)).forEach(_ -> changeSomething());
+      if (random.nextInt(15) == 0) {
+        behind.accept(notices.after(behind.known(), behind.knownChain(), true));
+        changeSomething();
+      }
+      permits += assertNoWrongPermit(outlined());
+    }
+
+    assertThat(permits).isPositive();
+  }
+
+  @Test
+  void anImportOfDevicesPeopleAndGrantsHasAnEmptyOne() {
+    behind.jumpTo(directory.view());
+
+    edit(
+        IntStream.range(0, 5000)
+            .boxed()
+            .flatMap(
+                n ->
+                    Stream.of(
+                        new Edit.PutDevice(device(n, EAST)),
+                        person(n),
+                        new Edit.PutGrant(
+                            new Grant("grant-" + n, group(), group(), Population.GRANT.role())))));
+
+    Page.Outlined outline = notices.outlineAfter(behind.index(), Level.NEWEST);
+    assertThat(outline.reach()).isEqualTo(directory.index());
+    assertThat(outline.deflated()).hasSizeLessThan(20);
+  }
+
+  @Test
+  void aChangeTooLargeForANoticeHasOneToo() {
+    List<Device> fleet = IntStream.range(0, 100_001).mapToObj(n -> device(n, EAST)).toList();
+    edit(fleet.stream().map(Edit.PutDevice::new));
+    behind.jumpTo(directory.view());
+
+    edit(fleet.stream().map(it -> new Edit.RemoveDevice(it.name())));
+
+    assertThat(notices.after(behind.known(), behind.knownChain(), true).notices()).isEmpty();
+    assertThat(outlined().doubts(Population.BACKUP, "device-7")).isTrue();
+    assertThat(outlined().doubts(Population.BACKUP, Population.ROUTER.name())).isFalse();
+  }
+
+  private Knowledge outlined() {
+    behind.accept(notices.outlineAfter(behind.outlined(), Level.NEWEST));
+    assertThat(behind.outlined()).isEqualTo(directory.index());
+    return behind.knowledge(LocalLocks.NONE);
+  }
+
+  /** Gives how many pairs it still serves. */
+  private int assertNoWrongPermit(Knowledge known) {
+    assertThat(revoked).allMatch(it -> known.markOn(it) != null);
+    Estate truth = directory.view().estate();
+    int permits = 0;
+    for (int pair = 0; pair < 2000; pair++) {
+      String user = "person-" + random.nextInt(PEOPLE);
+      String device = "device-" + random.nextInt(DEVICES);
+      int privilege = known.estate().privilege(user, device, Occasion.at(0));
+      if (privilege >= 0
+          && !known.doubts(user, device)
+          && !known.outlook().moves(device, known.view().index())) {
+        assertThat(privilege).isLessThanOrEqualTo(truth.privilege(user, device, Occasion.at(0)));
+        permits++;
+      }
+    }
+    return permits;
+  }
+
+  private void changeSomething() {
+    int count = random.nextInt(4) == 0 ? PEOPLE : 1;
+    IntStream some = count == 1 ? IntStream.of(random.nextInt(PEOPLE)) : IntStream.range(0, count);
+    int one = random.nextInt(PEOPLE);
+    try {
+      switch (random.nextInt(9)) {
+        case 0, 1 -> edit(some.mapToObj(n -> new Edit.PutDevice(device(n, WEST))));
+        case 2, 3 -> edit(some.mapToObj(this::person));
+        case 4 -> edit(some.mapToObj(this::grant));
+        case 5 -> edit(Stream.of(role(one % 4), new Edit.RemoveGrant("grant-" + one)));
+        case 6 ->
+            edit(
+                Stream.of(
+                    new Edit.RemovePrincipal("person-" + one),
+                    new Edit.RemoveDevice("device-" + one)));
+        case 7 -> edit(some.mapToObj(this::enrolment));
+        default -> revokeSignIns(count * 2);
+      }
+    } catch (Refused _) {
+      // The directory publishes no change that does not fit.
+    }
+  }
+
+  private void revokeSignIns(int count) {
+    List<SignIn> signIns =
+        Stream.generate(() -> "person-" + random.nextInt(10))
+            .limit(count)
+            .map(it -> new SignIn(it, random.nextLong(), 0, directory.index(), Long.MAX_VALUE))
+            .toList();
+    List<Subject> subjects = signIns.stream().map(SignIn::subject).toList();
+    directory.step(new Delta.Marked(subjects.stream().map(Mark::revoke).toList()));
+    revoked.addAll(signIns);
+  }
+
+  private void edit(Stream<? extends Edit> edits) {
+    directory.step(new Delta.Edited(edits.<Edit>map(it -> it).toList()));
+  }
+
+  private Device device(int number, Region region) {
+    return Population.device(
+            "device-" + number, Prefix.ofIpv4((11 << 24) + number), region, Platform.EOS)
+        .withGroups(group());
+  }
+
+  /** Identities pass from one to another. */
+  private Edit person(int number) {
+    Optional<SsoIdentity> sso =
+        Optional.of(new SsoIdentity("https://issuer.example", "id-" + random.nextInt(3)))
+            .filter(_ -> number < PEOPLE && random.nextInt(PEOPLE) < 2);
+    return new Edit.PutPrincipal(
+        new Principal("person-" + number, Principal.Kind.ENGINEER, List.of(), false)
+            .with(group(), sso, Optional.empty()));
+  }
+
+  private Edit enrolment(int number) {
+    var enrolment = directory.view().estate().accounts().get(Population.ALICE).enrolment();
+    return new Edit.PutEnrolment("person-" + number, enrolment.orElseThrow());
+  }
+
+  private Edit role(int number) {
+    return new Edit.PutRole(new Role("role-" + number, random.nextInt(16), List.of()));
+  }
+
+  private Edit grant(int number) {
+    return new Edit.PutGrant(
+        new Grant("grant-" + number, group(), group(), "role-" + random.nextInt(4)));
+  }
+
+  private List<String> group() {
+    return List.of("group-" + random.nextInt(12));
+  }
+}
