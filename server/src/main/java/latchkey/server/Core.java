@@ -81,9 +81,9 @@ final class Core {
     around.level().follow(mirror::level);
     around.layouts().follow(() -> mirror.view().growths());
     lease = new Lease(loop, settings);
-    foresight = new Foresight(loop, this::knowledge, lease);
     localLocks = new AtomicReference<>(LocalLocks.NONE);
     progress = new Gate(loop);
+    foresight = new Foresight(loop, this::knowledge, lease, progress);
     turns = new Turns(loop);
     pressure = new Pressure(loop, portsOpen);
     pressure.watch(turns::backlogMs);

@@ -17,6 +17,8 @@ import latchkey.model.Occasion;
 import latchkey.model.Policy;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.model.Standing;
+import latchkey.runtime.Gate;
 import latchkey.runtime.Loop;
 import latchkey.store.LiveLines;
 import latchkey.store.Renewal;
@@ -29,9 +31,13 @@ import org.jspecify.annotations.Nullable;
  * during a long catch-up. Any thread may ask, after it has read the lease.
  */
 final class Foresight {
+  /** What a login keeps for its shard, of the time that it may wait. */
+  private static final long DECISION_MS = 400;
+
   private final Loop loop;
   private final Supplier<Knowledge> knowledge;
   private final Lease lease;
+  private final Gate progress;
 
   /** The end of the last lease that rested on the view alone. */
   private volatile long wholeLeaseEndMs = Long.MIN_VALUE;
@@ -42,7 +48,8 @@ final class Foresight {
   private volatile long wholeAtMs;
   private volatile long putOffUpTo;
 
-  Foresight(Loop loop, Supplier<Knowledge> knowledge, Lease lease) {
+  Foresight(Loop loop, Supplier<Knowledge> knowledge, Lease lease, Gate progress) {
+    this.progress = progress;
     this.lease = lease;
     this.loop = loop;
     this.knowledge = knowledge;
@@ -99,7 +106,17 @@ final class Foresight {
         || known.doubts(line.user(), line.device());
   }
 
-  /** The same for a whole device. */
+  /**
+   * Waits for a doubt to end, as a request would for a lease. In a cut it will not. The device may
+   * be empty.
+   */
+  CompletableFuture<?> outwaitDoubts(String principal, String device, long deadlineMs) {
+    return progress.awaitFromAnyThread(
+        () -> !knowledge.get().doubts(principal, device) || lease.standing() != Standing.CURRENT,
+        deadlineMs - loop.monotonicMs());
+  }
+
+  /** The same as {@link #awaits(Line)} for a move of a whole device. */
   boolean awaits(String device) {
     Knowledge known = knowledge.get();
     return known.outlook().moves(device, coveredIndex(known));
@@ -154,6 +171,12 @@ final class Foresight {
    * copy of the request gets one answer (P2).
    */
   CompletableFuture<StoreCommand.Redeem> vet(
+      StoreCommand.Redeem redeem, StoreClient shard, long deadlineMs) {
+    return outwaitDoubts(redeem.line().user(), redeem.line().device(), deadlineMs - DECISION_MS)
+        .thenCompose(_ -> vetNow(redeem, shard, deadlineMs));
+  }
+
+  private CompletableFuture<StoreCommand.Redeem> vetNow(
       StoreCommand.Redeem redeem, StoreClient shard, long deadlineMs) {
     Knowledge known = knowledge.get();
     Outlook outlook = known.outlook();

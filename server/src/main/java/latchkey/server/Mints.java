@@ -162,6 +162,10 @@ public final class Mints {
       core.requireRoom();
       return core.lease
           .require(Core.HOLD_MS)
+          .thenCompose(
+              _ ->
+                  core.foresight.outwaitDoubts(
+                      signIn.principal(), deviceName, latestMs - TIMEOUT_MS))
           .thenCompose(_ -> core.reach(signIn.epoch()))
           .thenCompose(_ -> standIns.choose(signIn, deviceName, mayStandIn))
           .thenAccept(chosen -> standIn = chosen)

@@ -74,9 +74,12 @@ public final class SignIns {
   /** From cached state, so that automation keeps working in a cut. */
   public CompletableFuture<SignedIn> withKey(String key, String source) {
     Optional<JobKey> parsed = JobKey.parse(key);
+    String job = parsed.map(it -> it.subject().principal()).orElse("");
+    long deadlineMs = core.loop.monotonicMs() + Core.HOLD_MS;
     return issued(
         core.loop
             .call(() -> core.lease.require(Core.HOLD_MS))
+            .thenCompose(_ -> core.foresight.outwaitDoubts(job, "", deadlineMs))
             .thenApply(_ -> trade(parsed))
             .thenCompose(signIn -> lastAdmin.checkClear(signIn.principal()).thenApply(_ -> signIn)),
         "key",

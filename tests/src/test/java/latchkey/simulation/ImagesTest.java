@@ -91,6 +91,20 @@ class ImagesTest {
     assertTheThirdsImageIsTaken(world);
   }
 
+  @InWorlds
+  void withNoDirectoryAWitnessTakesAnImageOfItsOwnHistory(long seed) {
+    var world = World.threeRegions(seed);
+    world.cutOff(WEST);
+    outrunTheDeltas(world, EAST);
+    world.directory().forEach(Member::kill);
+
+    world.heal();
+    world.runFor(ofSeconds(10));
+
+    assertThat(world.region(WEST).server().view().index())
+        .isEqualTo(world.region(EAST).server().view().index());
+  }
+
   private static void assertTheThirdsImageIsTaken(World world) {
     Region leading = world.leaderOf(world.directory()).region();
     Region far = leading.others().getFirst();

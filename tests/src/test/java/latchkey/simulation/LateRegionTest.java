@@ -36,6 +36,7 @@ import latchkey.model.Target;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Desk;
 import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
@@ -214,6 +215,21 @@ class LateRegionTest {
     assertThat(later.run(COMMAND)).isEqualTo(REVOKED);
     world.cutOff(WEST);
     assertTheGoodShellRunsFor(ofSeconds(15));
+  }
+
+  @Test
+  void aLoginAndAMintInDoubtWaitForTheMarks() {
+    var signIn = west.signIn(MONITOR);
+    Shell shell = west.connect(signIn, ROUTER);
+    setRate(30);
+    flood(world, MONITOR, 0);
+    world.runUntil(() -> west.server().broker().knowledge().doubts(MONITOR, ROUTER.name()));
+    world.runFor(ofMillis(100));
+
+    var login = shell.redeemAt(west.server());
+    var mint = world.history().mint(west.server(), signIn, ROUTER).attempt();
+
+    assertThat(List.of(login.await(), mint.await())).allMatch(Outcome::isYes);
   }
 
   @Test
