@@ -148,6 +148,36 @@ class HandedOverLinesTest {
   }
 
   @Test
+  void itsShellIsNotTakenForATokensWhenTheUpstreamIsGivenAgain() {
+    Session old = shard.mint("alice", eos);
+    old.line = old.lineUnder(0, Shard.JUMP_HOST);
+    handOver(eos);
+    old.account(START, "1");
+    shard.edit(new Edit.PutDevice(eos));
+    Session ended = shard.logInPlainly("bob", eos).account(START, "2");
+    shard.logOut(ended.signIn);
+
+    handOver(eos);
+
+    assertThat(old.command()).contains(Refusal.NO_LOGIN);
+    assertThat(afterAnOldPassword(ended)).contains(Refusal.BARRED);
+  }
+
+  @Test
+  void butAShellWhoseLoginLostItsNameOnACrowdedLineIs() {
+    List<Session> all =
+        IntStream.range(0, 70).mapToObj(_ -> shard.logInPlainly("alice", eos)).toList();
+    all.forEach(it -> it.account(START, it.task));
+    all.stream().skip(1).forEach(it -> it.account(STOP, it.task));
+    shard.runFor(2 * Shard.LIFETIME_MS);
+    shard.logInPlainly("alice", eos).account(START, "last").account(STOP, "last");
+    handOver(eos);
+    shard.runFor(2 * Shard.LIFETIME_MS);
+
+    assertThat(afterAnOldPassword(all.getFirst())).contains(Refusal.BARRED);
+  }
+
+  @Test
   void aShellOverRadiusBarsOnlyOnceItHasEndedAndNoPortThatAnOldPasswordHasTaken() {
     Session radius = shard.logInOverRadius(shard.signIn("alice"), ios, "1");
     Session old = shard.mint("alice", ios);

@@ -34,7 +34,7 @@ public record HandedOverLines(LoginBook book, Judge judge) {
       return false;
     }
     // A connection can open another session after its last stop record.
-    return book.logOf(line, judge).rows().stream().anyMatch(row -> isATokens(row, since))
+    return book.logOf(line, judge).rows().stream().anyMatch(row -> isATokens(row, judge.view()))
         || (line.kind() == LineKind.SHARED && hasAnEndedRadiusShell(line, since))
         || (!judge.view().retirements().isHandedOverByTheUpgrade(namesOf(line))
             && mayHaveForgottenOne(line, since, loss))
@@ -48,7 +48,9 @@ public record HandedOverLines(LoginBook book, Judge judge) {
     List<Row> left =
         Lists.keeping(
             log.rows(),
-            row -> line.kind() == LineKind.SHARED && (row.mayBeOpen() || !isATokens(row, since)));
+            row ->
+                line.kind() == LineKind.SHARED
+                    && (row.mayBeOpen() || !isATokens(row, judge.view())));
     if (left.size() < log.rows().size()) {
       book.keep(log.with(left, log.sessions()), judge.nowMs());
     }
@@ -75,13 +77,17 @@ public record HandedOverLines(LoginBook book, Judge judge) {
   /** The index to note for a row that is dropped. That of a token's stays before the hand-over. */
   static long noted(View view, Line line, Row row) {
     long since = view.retirements().ofDevice(line.device()).handedOverAt();
-    return since != 0 && line.loginName().isPlain() && isATokens(row, since)
+    return since != 0 && line.loginName().isPlain() && isATokens(row, view)
         ? since - 1
         : view.index();
   }
 
-  private static boolean isATokens(Row row, long handedOverAt) {
-    return row.isNamed() || row.sinceIndex() < handedOverAt;
+  /**
+   * An upstream's shell has an unnamed row from since hand-overs were noted, under whichever of
+   * them. Logins that lose their names get such a row too, but it always has named ones beside it.
+   */
+  private static boolean isATokens(Row row, View view) {
+    return row.isNamed() || row.sinceIndex() < Math.max(1, view.retirements().era().handedOverAt());
   }
 
   private boolean isInDoubt(Line line, long since, Loss loss) {

@@ -11,9 +11,7 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -59,10 +57,14 @@ final class UpstreamServers {
     void run() throws InterruptedException;
   }
 
-  private final Semaphore logins = new Semaphore(MOST_LOGINS);
-  private final Map<Prefix, Integer> loginsByBox = new ConcurrentHashMap<>();
+  /** One try of something that may block. */
+  interface Attempt {
+    boolean succeeds() throws InterruptedException;
+  }
+
+  private final SharedRoom logins = new SharedRoom(MOST_LOGINS);
   private final Semaphore authorizations = new Semaphore(512);
-  private final Semaphore recordBytes = new Semaphore(32 << 20);
+  private final SharedRoom records = new SharedRoom(32 << 20);
   private final Semaphore recordCalls = new Semaphore(64, true);
   private final AtomicLong warnedAtMs = new AtomicLong(nowMs() - WARN_EVERY_MS);
   private volatile @Nullable Server preferred;
@@ -96,7 +98,7 @@ final class UpstreamServers {
       var _ =
           turn.thenRun(
               () -> {
-                if (answer.isDone() || !start(authorizations, 1, asking)) {
+                if (answer.isDone() || !SharedRoom.start(authorizations, 1, asking)) {
                   giveUp.run();
                 }
                 next.completeOnTimeout(true, NEXT_SERVER_MS, MILLISECONDS);
@@ -112,26 +114,50 @@ final class UpstreamServers {
    * @param routes is asked for each try, since an admin may mend the upstream meanwhile
    */
   void copy(Supplier<Route> routes, Verbatim record, Runnable lost) {
-    long untilMs = nowMs() + KEEP_RECORD_MS;
-    Task sending =
+    Attempt sending =
         () -> {
-          while (nowMs() < untilMs && recordCalls.tryAcquire(untilMs - nowMs(), MILLISECONDS)) {
-            try {
-              Route route = routes.get();
-              if (inOrder(route).stream().anyMatch(server -> keeps(route, server, record))) {
-                return;
-              }
-              // With its turn held, so that a dead upstream is called seldom however many wait.
-              Thread.sleep(CONNECT_MS);
-            } finally {
-              recordCalls.release();
+          Route route = routes.get();
+          return inOrder(route).stream().anyMatch(server -> keeps(route, server, record));
+        };
+    retry(routes.get().box(), THREAD_BYTES + 4 * record.bytes().length, sending, lost);
+  }
+
+  /** The upstream may refuse one box, whose copies must leave turns and room for the others'. */
+  void retry(Prefix box, int bytes, Attempt attempt, Runnable lost) {
+    long untilMs = nowMs() + KEEP_RECORD_MS;
+    SharedRoom.Job sending =
+        turns -> {
+          while (nowMs() < untilMs) {
+            if (inTurn(turns, untilMs, () -> inTurn(recordCalls, untilMs, () -> orRest(attempt)))) {
+              return;
             }
           }
           lost.run();
         };
-    if (!start(recordBytes, THREAD_BYTES + 4 * record.bytes().length, sending)) {
+    if (!records.start(box, bytes, sending)) {
       lost.run();
     }
+  }
+
+  private static boolean inTurn(Semaphore turns, long untilMs, Attempt attempt)
+      throws InterruptedException {
+    if (!turns.tryAcquire(untilMs - nowMs(), MILLISECONDS)) {
+      return false;
+    }
+    try {
+      return attempt.succeeds();
+    } finally {
+      turns.release();
+    }
+  }
+
+  /** With its turn held, so that a dead upstream is called seldom however many wait. */
+  private static boolean orRest(Attempt attempt) throws InterruptedException {
+    boolean succeeded = attempt.succeeds();
+    if (!succeeded) {
+      Thread.sleep(CONNECT_MS);
+    }
+    return succeeded;
   }
 
   private boolean keeps(Route route, Server server, Verbatim record) {
@@ -159,42 +185,9 @@ final class UpstreamServers {
     return reply;
   }
 
-  /** False if the box has as many logins open as there is room left, so that it never takes all. */
+  /** False if the box has its share of the open logins. */
   boolean startLogin(Prefix box, Task task) {
-    Runnable ended =
-        () -> loginsByBox.computeIfPresent(box, (_, open) -> open == 1 ? null : open - 1);
-    Task counted =
-        () -> {
-          try {
-            task.run();
-          } finally {
-            ended.run();
-          }
-        };
-    if (loginsByBox.merge(box, 1, Integer::sum) <= logins.availablePermits()
-        && start(logins, 1, counted)) {
-      return true;
-    }
-    ended.run();
-    return false;
-  }
-
-  /** False if there is no room for the task. */
-  private static boolean start(Semaphore room, int size, Task task) {
-    if (!room.tryAcquire(size)) {
-      return false;
-    }
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            task.run();
-          } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-          } finally {
-            room.release(size);
-          }
-        });
-    return true;
+    return logins.start(box, 1, _ -> task.run());
   }
 
   List<Server> inOrder(Route route) {
