@@ -41,6 +41,9 @@ final class CommandForms {
       snmp (?:get|get-next|get-bulk|set) v(?:1|2c) WORD(?: vrf WORD)? SECRET
       authentication (?:plain|cipher|simple|simple-text|simple-text-auth) SECRET
       plaintext SECRET
+      set name SECRET END
+      community-name SECRET
+      manager add WORD SECRET
       ciphertext SECRET
       mgmtuser add WORD SECRET
       netuser add WORD SECRET
@@ -75,6 +78,20 @@ final class CommandForms {
       interfaces WORD(?: unit NUMBER)? description WORD
       """;
 
+  /** Their words hint at a secret that they do not have. A keyword in them still counts. */
+  private static final String WITHOUT_HINTS =
+      """
+      login authentication WORD END
+      aaa authentication (?:login|enable|ssh|telnet|http|serial|ppp|dot1x) .++
+      aaa group server WORD WORD END
+      enable traps .++
+      snmp-server traps .++
+      ntp trusted-key .++
+      crypto key (?:ex|im)port WORD WORD
+      version 3 (?:auth|noauth|priv) WORD
+      set allowaccess .++
+      """;
+
   private record Form(String first, Pattern pattern) {
     static Form of(String line) {
       String pattern =
@@ -86,8 +103,10 @@ final class CommandForms {
     }
   }
 
-  private static final Map<String, List<Form>> BY_FIRST_WORD =
-      (WITH_SECRETS + WITHOUT_SECRETS).lines().map(Form::of).collect(groupingBy(Form::first));
+  private static final Map<String, List<Form>> FOR_KEYWORDS =
+      byFirstWord(WITH_SECRETS + WITHOUT_SECRETS);
+  private static final Map<String, List<Form>> FOR_HINTS =
+      byFirstWord(WITHOUT_SECRETS + WITHOUT_HINTS);
 
   private static final Pattern SPACE = Pattern.compile("\\s");
 
@@ -102,6 +121,19 @@ final class CommandForms {
    * Hides the secrets of the forms that it has. Gives the places of words that announce no more.
    */
   static BitSet hideIn(MaskedCommand command) {
+    return match(command, FOR_KEYWORDS);
+  }
+
+  /** The places of words that hint at nothing. */
+  static BitSet settledIn(MaskedCommand command) {
+    return match(command, FOR_HINTS);
+  }
+
+  private static Map<String, List<Form>> byFirstWord(String forms) {
+    return forms.lines().map(Form::of).collect(groupingBy(Form::first));
+  }
+
+  private static BitSet match(MaskedCommand command, Map<String, List<Form>> forms) {
     var text = new StringBuilder();
     var starts = new int[command.size()];
     for (int at = 0; at < command.size(); at++) {
@@ -110,7 +142,7 @@ final class CommandForms {
     }
     var settled = new BitSet();
     for (int at = 0; at < command.size(); at = settled.nextClearBit(at + 1)) {
-      for (Form form : BY_FIRST_WORD.getOrDefault(command.word(at), List.of())) {
+      for (Form form : forms.getOrDefault(command.word(at), List.of())) {
         Matcher found = form.pattern().matcher(text).region(starts[at], text.length());
         if (found.lookingAt()) {
           for (int group = 1; group <= found.groupCount() && found.start(group) >= 0; group++) {

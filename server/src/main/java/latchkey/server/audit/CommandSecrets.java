@@ -22,27 +22,8 @@ final class CommandSecrets {
   private static final List<String> CLUES =
       Stream.concat(
               CommandForms.clues(),
-              Stream.of(
-                  "pas",
-                  "pw",
-                  "secr",
-                  "sec ",
-                  "key",
-                  "snmp",
-                  "auth",
-                  "psk",
-                  "cak",
-                  "pmk",
-                  "token",
-                  " spi ",
-                  "rmon",
-                  "phash",
-                  "communit",
-                  "trap-g",
-                  "://",
-                  "$",
-                  " -",
-                  "=-"))
+              Stream.concat(
+                  Vocabulary.clues(), Stream.of("pmk", "rmon", "trap-g", "://", "$", " -", "=-")))
           .distinct()
           .toList();
 
@@ -72,7 +53,8 @@ final class CommandSecrets {
               + "\"((?:\\\\[\"\\\\/]|\\$(?!\\()|[^\"'`$\\\\\\n]++)*+)\"\\s*+[,}\\]]");
 
   private static final String ASSIGNING =
-      "(?i:(?:(?<!by)pass|passwd|password|_pwd|secret|token|key|cak|community)=|auth=key,)"
+      "(?i:(?:(?<!by)pass|passwd|password|pass-?phrase|passcode|[_-]pwd?|secret|token|key|cak|psk"
+          + "|community|credentials?|(?<![a-z])pin|[_-]auth)=|auth=key,)"
           + "(?!\\[withheld]|\\[secret])";
 
   private static final Pattern INSIDE_A_WORD = insideAWord("\"&;");
@@ -115,6 +97,7 @@ final class CommandSecrets {
         };
     var wordEnds = new BitSet();
     hideIn(commands, Feeding.of(Names.fold(value)), hidden, wordEnds);
+    hideUnknownIn(commands, false, hidden);
     hideInUrls(value, A_SHELL.matcher(value).find() ? wordEnds : new BitSet(), hidden);
     IN_JSON.matcher(value).results().forEach(it -> hidden.set(it.start(1), it.end(1)));
     Matcher inText = INSIDE_A_WORD.matcher(value).useTransparentBounds(true);
@@ -186,6 +169,18 @@ final class CommandSecrets {
         secretEnd = -1;
         filtered |= each.sign.equals("|");
       }
+    }
+  }
+
+  private static void hideUnknownIn(List<Command> commands, boolean inAShell, BitSet hidden) {
+    boolean inShell = inAShell;
+    boolean filtered = false;
+    for (Command each : commands) {
+      var command = new MaskedCommand(each.words, each.signsAreText && !filtered, hidden);
+      inShell |= ProgramSecrets.startsAShell(command);
+      boolean configures = ProgramSecrets.hideUnknownIn(command, inShell || filtered);
+      each.scripts.forEach(script -> hideUnknownIn(script, !configures, hidden));
+      filtered = each.sign.equals("|");
     }
   }
 

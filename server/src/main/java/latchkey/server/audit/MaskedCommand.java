@@ -63,6 +63,10 @@ record MaskedCommand(List<Word> words, boolean signsAreText, BitSet hidden) {
     return KEYWORD.matcher(word(at)).matches();
   }
 
+  boolean isHidden(int at) {
+    return hidden.get(words.get(at).end() - 1);
+  }
+
   boolean isRedirect(int at) {
     return !signsAreText && REDIRECT.matcher(word(at)).lookingAt();
   }

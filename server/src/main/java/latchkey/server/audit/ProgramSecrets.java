@@ -21,6 +21,10 @@ final class ProgramSecrets {
           entry("usermod", setOf("-p")),
           entry("groupadd", setOf("-p")),
           entry("mysql", setOf("-p")),
+          entry("mysqldump", setOf("-p")),
+          entry("smbclient", setOf("-U")),
+          entry("zip", setOf("-P")),
+          entry("unzip", setOf("-P")),
           entry("login", setOf("-p")),
           entry("curl", setOf("-u -U --user --proxy-user -H --header")),
           entry("wget", setOf("--header")),
@@ -48,6 +52,8 @@ final class ProgramSecrets {
   /** Their arguments are a network device's command, or a script that may hold one. */
   private static final Set<String> CONFIGURING =
       setOf("config nv net vtysh sonic-cli cli fastcli sh bash");
+
+  private static final Set<String> SHELLS = setOf("sh bash");
 
   /** Their arguments are patterns, files and users. */
   private static final Set<String> NO_KEYWORDS =
@@ -133,6 +139,30 @@ final class ProgramSecrets {
       command.hide(Math.max(start + 2, command.size() - 1));
     }
     return true;
+  }
+
+  /**
+   * Hides what no rule has found.
+   *
+   * @param unix whether it is a program in any case, as a filter and a shell's commands are
+   * @return whether a network device's command is among its words
+   */
+  static boolean hideUnknownIn(MaskedCommand command, boolean unix) {
+    int start = programAt(command);
+    if (NO_KEYWORDS.contains(nameAt(command, start))) {
+      return false;
+    }
+    int inner = unix || isAProgram(command, 0) ? deviceCommandIn(command, start) : 0;
+    while (SHELLS.contains(nameAt(command, inner))) {
+      inner = deviceCommandIn(command, inner + 1);
+    }
+    UnknownWords.hideValuesOfOptions(command);
+    UnknownWords.hideIn(command.from(inner));
+    return inner < command.size();
+  }
+
+  static boolean startsAShell(MaskedCommand command) {
+    return command.words().stream().anyMatch(it -> it.text().matches("(?:.*/)?bash|.*/sh"));
   }
 
   /**

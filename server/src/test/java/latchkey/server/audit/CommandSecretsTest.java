@@ -368,11 +368,59 @@ class CommandSecretsTest {
 
   /** On FortiOS, only the commands before it say that this name is an SNMP community. */
   @Test
-  @KnownIssue
-  void aSecretWithNoKeywordAndNoFormIsMasked() {
-    mask("command", "config system snmp community");
+  void aNameThatMayBeACommunityIsMasked() {
+    check("set name {Canary}", "ios");
+  }
 
-    assertThat(mask("command", "set name Canary")).doesNotContain("Canary");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "neighbor 192.0.2.1 md5 {Canary7}",
+        "mpls ldp md5 192.0.2.1 {canary}",
+        "configure snmpv3 add user bob authentication md5 {canary} privacy des {Canary7}",
+        "create account admin bob encrypted {Canary7}",
+        "create account user bob {canary}",
+        "mgmt-user admin root {canary}",
+        "add authentication radiusAction r -serverIP 192.0.2.1 -radKey {Canary7} -encrypted",
+        "ip pim hello-authentication ah-md5 3 {32a67eb4d3078aa8}",
+        "radius-server host 192.0.2.1 {Canary7} timeout 5",
+        "snmp-server get-community {canary}",
+        "snmp co {canary} RO",
+        "community-name {public}",
+        "neighbor 192.0.2.1 md5 {mypassword} timeout 5",
+        "bkup-passwords {pass2}",
+        "tac ke 7 {0822455D0A16}",
+        "wpa-hexkey {Canary7}",
+        "set history0 ENC {Canary7}",
+        "set sim-pin {1234}",
+        "set user-pass = {Canary7}",
+        "/usr/bin/tool --client-credential {canary} --then this",
+        "/usr/bin/ssh r1 neighbor 192.0.2.1 md5 {Canary7}",
+        "aaa authentication local-user bob group g password {Canary7}",
+        "aaa authentication login CONSOLE group TAC1 TAC2 local",
+        "login authentication CONSOLE",
+        "username bob sshkey ssh-rsa AAAAB3NzaC1yc2E bob@host",
+        "username bob privilege 15 role NOC1",
+        "set system login user bob uid 2000 class OPS",
+        "ip prefix-list PASS seq 10 permit 192.0.2.0/24",
+        "ip ospf authentication key-chain CORE1",
+        "snmp-server enable traps bgp cbgp2",
+        "tacacs server ISE1",
+        "match community CUSTOMERS",
+        "show users | include md5 Bob1",
+        "bash docker exec snmp supervisorctl Restart1"
+      })
+  void afterAHintAnUnknownWordIsMaskedAndAKnownOneStays(String example) {
+    for (String platform : Shipped.names()) {
+      check(example, platform);
+    }
+  }
+
+  /** The bytes of a password that is typed at the wrong prompt are those of a mistyped command. */
+  @Test
+  @KnownIssue
+  void aSecretThatNoWordHintsAtIsMasked() {
+    assertThat(mask("command", "Canary7")).doesNotContain("Canary");
   }
 
   @Test
