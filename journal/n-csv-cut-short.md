@@ -18,7 +18,19 @@ A last row with fewer cells than the header and no line end refuses the file. Ot
 
 A cut inside the last column, or between rows, gives a valid table. One such cut still shows, and it is the worst: a NetBox address in the last column that lacks the mask of the rows above. That is refused too (`soIsAnExportThatIsCutInsideItsLastAddress`).
 Any other has the bytes of a whole file, since RFC 4180 asks for no line end after the last row. We first took such files, because 0.3.0 had. But half of `core-restricted` is `core`, which is a wrong permit.
-So a last row with no line end is now refused, unless its last cell is quoted, is in a column that is skipped, or is an address with its mask (`soIsATableThatIsCutInsideAnyOtherLastCell`). The price is a clear error for some whole files.
+So for a while nearly every last row with no line end was refused.
+
+A second reader undid that. It refused whole files that 0.5.0 took, one of our own tests' among them, and it bought little, since a cut between rows passes anyway.
+A last row is now compared with those above it, in the columns where half of a value is valid and does harm:
+
+| Last column | Refused with no line end if | Why only then |
+|---|---|---|
+| A NetBox address | It lacks the mask of those above | As in 0.5.0 |
+| Groups, tags, role or site | Its last name is the start of a longer one above | Only that can give a device a group. A lost group only denies, and the diff shows it |
+| A secret | Two or more above have one length, and it is shorter | Most generated secrets do. One under 16 characters is refused in any case |
+| Platform, region, our own address, and the rest | Never | Half of a value is seldom valid, the diff shows the move, and `ios` below `iosxr` is in many whole files |
+
+Any other cut has the bytes of a whole file that RFC 4180 allows (`soIsATableWhoseLastGroupOrSecretLooksLikeHalfOfThoseAbove`, `anyOtherLastRowNeedsNoLineEnd`).
 
 A cut between two rows leaves a whole table with its line end, and nothing can tell. Only the limit on pruning guards against it.
 

@@ -39,7 +39,6 @@ final class Columns {
       List.of("ipaddress", "primaryip", "ipv4address", "primaryip4", "ipv6address", "primaryip6");
 
   private static final List<String> DASHES = List.of("—", "&mdash;");
-  private static final List<String> EXPORTED_ONLY = List.of("role", "site", "status", "tags");
   private static final List<String> GROUPED_BY = List.of("role", "site");
 
   private final List<String> headings;
@@ -74,15 +73,20 @@ final class Columns {
     return names.size();
   }
 
-  /** Whether a longer last cell could mean something else. No address goes on after its mask. */
-  boolean mayEndTooSoon(List<String> row) {
+  void noteLastCell(List<String> row, LastCells cells) {
     String last = names.getLast();
-    boolean isRead =
-        isOfOurOwn(last)
-            || (exported && (INTERFACE_ADDRESSES.contains(last) || EXPORTED_ONLY.contains(last)));
-    return row.size() == count()
-        && isRead
-        && !(INTERFACE_ADDRESSES.contains(last) && row.getLast().contains("/"));
+    String text = cell(row, last).orElse("");
+    if (INTERFACE_ADDRESSES.contains(last) && exported) {
+      cells.addAddress(text);
+    } else if (last.equals("secret") || last.equals("secondsecret")) {
+      cells.addSecret(text);
+    } else if (last.equals("groups")) {
+      cells.addGroups(items(row, last).toList());
+    } else if (exported && last.equals("tags")) {
+      cells.addGroups(List.of(BETWEEN_TAGS.split(text)));
+    } else if (exported && GROUPED_BY.contains(last)) {
+      cells.addGroups(List.of(text));
+    }
   }
 
   List<String> faults() {

@@ -27,7 +27,7 @@ final class CsvInventory {
   private @Nullable Columns columns;
   private int line = 1;
   private int rowsRead;
-  private boolean lastRowMayBeCut;
+  private final LastCells lastCells = new LastCells();
 
   private CsvInventory(Path file, EstateFiles estate) {
     this.file = file;
@@ -53,10 +53,12 @@ final class CsvInventory {
       while ((columns != null || line <= HEADER_WITHIN_LINES) && rows.nextToken() != null) {
         row(cells(rows));
       }
-      if (lastRowMayBeCut && !endsVisibly()) {
+      String sign = lastCells.signOfACut();
+      if (sign != null && !endsVisibly()) {
         estate.error(
             new Origin(file, line),
-            "The file may be cut short: its last row has no line end. If it is whole, add one.");
+            "The file may be cut short: its last row has no line end, and %s. If it is whole, add a line end."
+                .formatted(sign));
       }
     } catch (JacksonException e) {
       if (columns != null) {
@@ -90,7 +92,7 @@ final class CsvInventory {
   private void row(List<String> cells) {
     var origin = new Origin(file, line);
     boolean isEmpty = cells.stream().allMatch(String::isEmpty);
-    lastRowMayBeCut = columns != null && !isEmpty && columns.mayEndTooSoon(cells);
+    lastCells.beginRow();
     if (columns == null) {
       columns = Columns.in(cells, estate);
       if (columns != null) {
@@ -107,6 +109,7 @@ final class CsvInventory {
           origin,
           "This row has fewer cells than the header. Give it a separator for each empty cell, and check that the file was not cut short.");
     } else if (!isEmpty) {
+      columns.noteLastCell(cells, lastCells);
       columns.device(cells).ifPresent(device -> estate.add(RecordKind.DEVICE, device, origin));
       if (++rowsRead % ROWS_BETWEEN_REPORTS == 0) {
         estate.how.progress().accept(rowsRead);

@@ -133,13 +133,29 @@ class EstateFilesTest {
   }
 
   @Test
-  void soIsATableThatIsCutInsideAnyOtherLastCell() throws IOException {
-    String export = "Name,Platform,Region,IP Address,Tags\nr1,ios,west,192.0.2.1/24,";
+  void soIsATableWhoseLastGroupOrSecretLooksLikeHalfOfThoseAbove() throws IOException {
+    String tags =
+        "Name,Platform,Region,IP Address,Tags\nr1,ios,west,192.0.2.1/24,core-restricted\nr2,ios,west,192.0.2.2/24,";
+    String secrets = CSV + "r2,192.0.2.2,ios,west,core,4567\nr3,192.0.2.3,ios,west,core,";
 
-    assertThat(errors("a.csv", CSV.substring(0, CSV.length() - 2))).isNotEmpty();
-    assertThat(errors("a.csv", export + "core")).isNotEmpty();
-    assertThat(errors("a.csv", export)).isNotEmpty();
-    assertThat(errors("a.csv", export.replace("Tags", "Comments") + "a sp")).isEmpty();
+    assertThat(errors("a.csv", tags + "core")).singleElement().asString().contains("cut short");
+    assertThat(errors("a.csv", tags + "core\n")).isEmpty();
+    assertThat(errors("a.csv", secrets + "890"))
+        .singleElement()
+        .asString()
+        .contains("cut short")
+        .doesNotContain("890");
+  }
+
+  @Test
+  void anyOtherLastRowNeedsNoLineEnd() throws IOException {
+    String tags = "Name,Platform,Region,IP Address,Tags\nr1,ios,west,192.0.2.1/24,";
+
+    assertThat(request("a.csv", CSV.strip()).devices()).containsExactly(merging(R1));
+    assertThat(errors("a.csv", CSV + "r2,192.0.2.2,ios,west,core,45")).isEmpty();
+    assertThat(errors("a.csv", tags)).isEmpty();
+    assertThat(errors("a.csv", tags + "core\nr2,ios,west,192.0.2.2/24,core")).isEmpty();
+    assertThat(errors("a.csv", "name,platform,region,address\nr1,ios,west,192.0.2.1")).isEmpty();
   }
 
   @Test
