@@ -6,7 +6,9 @@
 
 **Fix.** It is refused if the stored grant has a list. A replay of the audit log drops the empty list first, since the edit was meant.
 
-**What is left.** A new grant. The file that 0.5.0 exported and the one that a template left empty have the same bytes, and meet the same state.
-Refusing both would stop that export from applying to a new cluster. Leaving the list out of listings would break programs that read it. So this half is a choice, and is open.
+**A new grant.** The file that 0.5.0 exported and the one that a template left empty have the same bytes, and meet the same state. We first took both, which kept a wrong permit for the sake of an export.
+Both are now refused, and the error says to leave the field out. `export` leaves it out, so its output applies anywhere. Listings keep it, since programs read it.
 
-**Tests.** `ChangePlanTest.anEmptyListOfDeviceGroupsWidensNoGrant`. `norDoesOneAddAWideGrant` is expected to fail.
+**Cost.** An export of 0.5.0, or a listing, that has such a grant needs that one edit before it applies to a cluster which lacks the grant.
+
+**Tests.** `ChangePlanTest.anEmptyListOfDeviceGroupsWidensNoGrant` and `norDoesOneAddAWideGrant`.

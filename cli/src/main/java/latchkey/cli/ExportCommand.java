@@ -82,6 +82,9 @@ final class ExportCommand implements Callable<Integer> {
     for (JsonNode record : page.records()) {
       ((ObjectNode) record).remove(ListReply.STATUS);
       record.properties().removeIf(field -> field.getValue().equals(DEFAULTS.get(field.getKey())));
+      if (record.has("all_device_groups") && record.path("device_groups").isEmpty()) {
+        ((ObjectNode) record).remove("device_groups");
+      }
     }
     return page.records();
   }

@@ -420,14 +420,13 @@ final class ChangePlan {
   }
 
   /**
-   * A list that a template has left empty must not pass for no limit at all. But an export writes a
-   * grant that has no such list in the same way, so only a stored one shows the difference.
+   * A list that a template has left empty must not pass for no limit at all. But a listing writes a
+   * grant that has no such list in the same way, so that may be sent back.
    */
   private static void checkEmptyGroups(GrantSpec spec, Grant grant, @Nullable Grant old) {
     if (spec.deviceGroups() != null
         && hasNoListToNarrow(grant)
-        && old != null
-        && !hasNoListToNarrow(old)) {
+        && (old == null || !hasNoListToNarrow(old))) {
       throw Refused.invalid(
           "'device_groups' is empty. Fill it in, or leave it out to take every device that is in 'all_device_groups'.");
     }

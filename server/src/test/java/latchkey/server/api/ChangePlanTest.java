@@ -45,7 +45,6 @@ import latchkey.model.Passwords;
 import latchkey.model.Prefix;
 import latchkey.model.Role;
 import latchkey.server.api.http.Rejection;
-import latchkey.testing.KnownIssue;
 import latchkey.wire.Bytes;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
@@ -708,8 +707,6 @@ class ChangePlanTest {
     assertThat(apply(grant, ", 'device_groups': []").entries()).isEmpty();
   }
 
-  /** These are also the bytes of an export, which must apply to a new cluster. */
-  @KnownIssue
   @Test
   void norDoesOneAddAWideGrant() {
     apply("'roles': [{'name': 'r', 'privilege': 1, 'rules': []}]");
