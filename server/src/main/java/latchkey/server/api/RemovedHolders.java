@@ -1,6 +1,8 @@
 package latchkey.server.api;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +30,7 @@ import tools.jackson.databind.json.JsonMapper;
  * FormerNames}. Only the audit log has that. Any thread may call it.
  */
 final class RemovedHolders {
-  /** The key of a person who may be anybody, because the log could not be read. */
+  /** The key of a person who may be anybody, because the log does not say. */
   static final String ANYBODY = "";
 
   private static final int PAGE_RECORDS = 1000;
@@ -41,7 +43,14 @@ final class RemovedHolders {
   }
 
   CompletableFuture<List<FormerNames.Holder>> in(View view) {
-    List<Marks.Lock> locks = view.marks().locks().filter(it -> lacksItsHolder(it, view)).toList();
+    Set<String> noted =
+        view.marks().formerNames().notes().map(FormerNames.Note::name).collect(toSet());
+    List<Marks.Lock> locks =
+        view.marks()
+            .locks()
+            .filter(it -> mayBeOfARemovedPerson(it.subject(), view))
+            .filter(it -> !noted.contains(it.subject().principal()))
+            .toList();
     known.keySet().retainAll(Set.copyOf(locks));
     var holders = new ArrayList<FormerNames.Holder>();
     // A member that has kept one search waiting is not asked again.
@@ -58,11 +67,12 @@ final class RemovedHolders {
     return found.thenApply(_ -> holders);
   }
 
-  private static boolean lacksItsHolder(Marks.Lock lock, View view) {
-    String name = lock.subject().principal();
-    return lock.subject().kind() == Subject.Kind.PRINCIPAL
-        && view.estate().accounts().get(name) == null
-        && view.marks().formerNames().vacatedAt(name) == 0;
+  /** A removal revokes, and ids and identities came with the same level as login names. */
+  private static boolean mayBeOfARemovedPerson(Subject locked, View view) {
+    return locked.kind() == Subject.Kind.PRINCIPAL
+        && view.estate().accounts().get(locked.principal()) == null
+        && requireNonNull(view.marks().standings().get(locked.id())).revokedAt()
+            >= view.retirements().begunAt();
   }
 
   private CompletableFuture<List<String>> keysOf(Marks.Lock lock, Set<String> silent) {
@@ -72,7 +82,7 @@ final class RemovedHolders {
         : read(lock, Place.before(0), Optional.empty(), silent);
   }
 
-  /** {@code last} is the record as its newest removal so far found it. */
+  /** {@code last} is the record of the newest edit so far. */
   private CompletableFuture<List<String>> read(
       Marks.Lock lock, Place after, Optional<JsonNode> last, Set<String> silent) {
     String name = lock.subject().principal();
@@ -81,29 +91,24 @@ final class RemovedHolders {
         .thenCompose(
             answer -> {
               silent.addAll(answer.silent());
-              Optional<JsonNode> removed = lastRemoved(name, answer.found().lines()).or(() -> last);
+              Optional<JsonNode> edit = lastEdit(name, answer.found().lines()).or(() -> last);
               if (answer.found().through().isPresent()) {
-                return read(lock, answer.found().through().get(), removed, silent);
+                return read(lock, answer.found().through().get(), edit, silent);
               }
-              if (removed.isEmpty()
-                  && !answer.unanswered().isEmpty()
-                  && !answer.silent().isEmpty()) {
-                return completedFuture(List.of(ANYBODY));
-              }
-              List<String> found = removed.map(RemovedHolders::keysIn).orElse(List.of());
-              known.put(lock, found);
-              return completedFuture(found);
+              // A restore can lose a record that nobody removed.
+              boolean heardAll = answer.unanswered().isEmpty() || answer.silent().isEmpty();
+              edit.filter(it -> heardAll || !it.has("after"))
+                  .map(it -> it.path(it.has("after") ? "after" : "before").asString("{}"))
+                  .ifPresent(it -> known.put(lock, keysIn(JsonMapper.shared().readTree(it))));
+              return completedFuture(known.getOrDefault(lock, List.of(ANYBODY)));
             });
   }
 
-  private static Optional<JsonNode> lastRemoved(String name, String lines) {
-    JsonMapper json = JsonMapper.shared();
+  private static Optional<JsonNode> lastEdit(String name, String lines) {
     return lines
         .lines()
-        .map(json::readTree)
-        .filter(it -> it.path("principal").asString("").equals(name))
-        .filter(it -> it.path("action").asString("").equals("remove") && !it.has("part"))
-        .map(it -> json.readTree(it.path("before").asString("{}")))
+        .map(JsonMapper.shared()::readTree)
+        .filter(it -> it.path("principal").asString("").equals(name) && !it.has("part"))
         .reduce((_, later) -> later);
   }
 

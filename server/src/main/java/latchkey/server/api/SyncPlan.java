@@ -309,18 +309,24 @@ final class SyncPlan {
 
   /** Warns if so. */
   private boolean isLockedUnderAnother(String name, Person person) {
+    return isLockedUnderAnother(
+            name,
+            FormerNames.keysOf(Optional.of(person.synced()), person.sso()),
+            "they may be locked under another name")
+        || isLockedUnderAnother(
+            name,
+            List.of(RemovedHolders.ANYBODY),
+            "they may be locked under a removed name, and the audit log cannot say whose that was. Unlock that name, or apply its record again");
+  }
+
+  private boolean isLockedUnderAnother(String name, List<String> keys, String why) {
     Optional<String> other =
-        Stream.concat(
-                FormerNames.keysOf(Optional.of(person.synced()), person.sso()).stream(),
-                Stream.of(RemovedHolders.ANYBODY))
+        keys.stream()
             .flatMap(key -> lockedNames.getOrDefault(key, Set.of()).stream())
             .filter(it -> !it.equals(name))
             .findFirst();
     other.ifPresent(
-        it ->
-            warn(
-                "People who get no new name or 'sso', because they may be locked under another name",
-                name + " (" + it + ")"));
+        it -> warn("People who get no new name or 'sso', because " + why, name + " (" + it + ")"));
     return other.isPresent();
   }
 

@@ -45,7 +45,6 @@ import latchkey.model.SsoIdentity;
 import latchkey.model.Subject;
 import latchkey.model.Synced;
 import latchkey.server.api.http.Rejection;
-import latchkey.testing.KnownIssue;
 import latchkey.wire.Bytes;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
@@ -436,15 +435,19 @@ class SyncPlanTest {
     assertThat(names()).doesNotContain("ann2");
   }
 
-  @KnownIssue
   @Test
   void orIfTheRetentionHasDeletedThatRecord() {
     removeALockedAnnAtLevelFive();
     auditLog = "";
 
-    sync(person("ann", "ann2", "noc"));
+    Diff diff = sync(person("ann", "ann2", "noc"));
 
     assertThat(names()).doesNotContain("ann2");
+    assertThat(diff.warnings()).anyMatch(it -> it.contains("apply its record again"));
+
+    edit(new Edit.PutPrincipal(new Principal("ann", Principal.Kind.ENGINEER, List.of(), false)));
+    sync(known("bob", "b"));
+    assertThat(names()).contains("bob");
   }
 
   private void removeALockedAnnAtLevelFive() {
