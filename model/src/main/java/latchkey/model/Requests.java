@@ -57,6 +57,11 @@ public record Requests(Estate estate, Principal caller) {
       String reason,
       long nowMs,
       Predicate<String> isLocked) {
+    // The directory has forgotten the answer by then, and would not know this for a retry.
+    if (stored(id).filter(it -> of(it).requestedAtMs() + LAPSES_AFTER_MS < nowMs).isPresent()) {
+      throw new Refused(
+          Refusal.CONFLICT, "That request id was used for " + id + ". Send a new one.");
+    }
     Grant rule =
         grants().values().stream()
             .filter(it -> it.onRequest().isPresent() && it.role().equals(role))

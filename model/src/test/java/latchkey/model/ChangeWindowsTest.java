@@ -237,6 +237,15 @@ class ChangeWindowsTest {
   }
 
   @Test
+  void aRequestIdThatIsUsedAgainAfterADayReplacesNoRequest() {
+    offer("bob");
+    put(ask("q", NOW));
+
+    assertThat(ask("q", NOW + HOUR).name()).as("a retry").isEqualTo("q");
+    assertThatThrownBy(() -> ask("q", NOW + 25 * HOUR)).hasMessageContaining("was used");
+  }
+
+  @Test
   void aRequestDoesNotBarTheHelpDesk() {
     offer("bob");
     edit(desk("desk"));

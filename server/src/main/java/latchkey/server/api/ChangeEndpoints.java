@@ -69,6 +69,9 @@ final class ChangeEndpoints implements AutoCloseable {
   private final ExecutorService markWorker = worker("api-marks", 4096);
   private final ExecutorService changeWorker = worker("api-changes", 16);
 
+  /** Anybody may ask for a role, and must not keep an admin's removal out by that. */
+  private final ExecutorService requestWorker = worker("api-requests", 256);
+
   private final EstateEdits edits;
   private final RemovedHolders removedHolders;
 
@@ -80,7 +83,7 @@ final class ChangeEndpoints implements AutoCloseable {
 
   List<Endpoint> all() {
     var marks = new MarkCalls(broker, markWorker);
-    var requests = new RequestEndpoints(broker, edits);
+    var requests = new RequestEndpoints(broker, new EstateEdits(broker, requestWorker));
     return List.of(
         Endpoint.post("/v1/marks", this::marksLimit, call -> mark(marks, call)),
         Endpoint.post(
@@ -118,7 +121,7 @@ final class ChangeEndpoints implements AutoCloseable {
     return Endpoint.post(
         path,
         call -> admit(call, Need.SIGNED_IN, Bodies.SMALL_BYTES),
-        call -> on(changeWorker, () -> change.apply(call)));
+        call -> on(requestWorker, () -> change.apply(call)));
   }
 
   /** A small request goes to the directory whoever sends it: it may be a logout, or its retry. */
@@ -356,5 +359,6 @@ final class ChangeEndpoints implements AutoCloseable {
   public void close() {
     markWorker.shutdownNow();
     changeWorker.shutdownNow();
+    requestWorker.shutdownNow();
   }
 }

@@ -1,0 +1,9 @@
+# Leads about requests and a lost drain
+
+**Found by** model testers of identity and of the operator's tools, by reading.
+
+| Lead | What became of it | Test |
+|---|---|---|
+| Requests for a role shared a queue of 16 with `apply`, so a job that asks in a loop could get an admin's removal refused | Requests have a thread and a queue of their own | A script on a lab |
+| A request id that is used again after a day gave the same name. An admin's replaced the old request, and anybody else was told that only an admin may | It gets 409, and the message asks for a new id. Within the day it is a retry, as before | `ChangeWindowsTest.aRequestIdThatIsUsedAgainAfterADayReplacesNoRequest` |
+| A restore lost a drain and did not say so | Its report names each drain and undrain that only the audit log has | `AuditReplayTest.aDrainThatIsLostIsNamed` |
