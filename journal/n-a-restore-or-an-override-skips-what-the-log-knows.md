@@ -28,9 +28,16 @@ It does not count the log's index as heard, because the log may lack a change th
 - A lock with no known outcome came back though it had been released, and a locked author's local lock was saved. Neither is now.
 
 **Cost.** A lock that only the log has is lifted for the first seconds of the new era: 4 s in one run on a lab. A principal or device whose edit only the log has is locked, even if the edit was harmless.
-A restore searches a day further back for marks.
 
-**What is left.** An override below level 6 reads nothing. If a deposed leader's disk survives alone, an enrolment that was the first change to replace its own is missed. Nor does any override take a local lock, or a restore one that is over a day old.
+## Local locks, and the end of a deposed leader's disk
+
+- An override now saves local locks as a restore does. The server asks the witnesses first and takes its view afterwards, so a lock that is lifted in between is not saved.
+- A held lock can be of any age, so both search for `local_lock` from the beginning. Marks are too many for that, and are searched by subject from each lock's time.
+- That would bring back, at every later restore, a lock that the first restore saved and an admin released, since no record ties the two. One is passed over if an era has begun since it was taken, and its subject is locked or was unlocked later. To pass over every lock with a later unlock was simpler, but an admin who follows the manual also locks the subject elsewhere, and may release that one in the cut.
+- A model tester of the upgrade renamed a box beyond the cut, and the saved lock stayed on the old name. A lock that is made late now also goes on each record that has taken the box or the person. A `local_lock` record gives its region's index for that. With one from 0.5.0, every box that ever had the name counts.
+- The directory notes each enrolment under its invitation, so the end of a disk is known for it as for any request. That replaced the guess that an enrolment is lost only if an earlier change was. A saved local lock needs no note: it is made again unless it stands at that index or was released.
+
+**What is left.** An override below level 6 reads nothing. That level's directory takes no denial from a server without an admin's sign-in, and it is frozen.
 
 **A wrong guess.** My first script passed for another reason: the lab's relay had held the lock for the cut region's witness.
 

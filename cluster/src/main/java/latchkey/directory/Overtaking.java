@@ -71,6 +71,9 @@ record Overtaking(Answers notes, RecentChanges recent) {
     noteRecords(Footprint.ofEnrolment(enrol.invitation().user()), saved, view);
     notes.note(LAST_ENROLMENT, saved, nowMs);
     notes.note(enrol.secret(), saved, nowMs);
+    if (Feature.AUDITED_OVERRIDES.isOnAt(view.level())) {
+      notes.note(enrol.invitation().request(), saved, nowMs);
+    }
   }
 
   private void noteRecords(Footprint footprint, Saved saved, View view) {

@@ -81,8 +81,9 @@ public final class UnreadAudit {
     var marks = new ArrayList<Mark>();
     for (Mark mark : lost.marks()) {
       String line = Names.fold(mark.kind().name()) + ' ' + mark.subject().id();
-      if (isNew(lost, line)
+      if (isNew(lost, line + ' ' + mark.lock())
           && !own.isRevokedForGood(mark.subject())
+          && own.settledAt(mark.lock()) == 0
           && (mark.kind() != Mark.Kind.LOCK
               || !origins.isAmong(own, new Marks.Lock(mark.subject(), lost.origin())))) {
         marks.add(mark);

@@ -23,6 +23,15 @@ public record Invitation(SignIn invitee, long replaces, SignIn by) {
     return keyring.sign(Keyring.Purpose.INVITATION, FORM.encode(this, by.salt() != 0));
   }
 
+  /** What stands for the request that used the invitation with this id. No other is so spelt. */
+  public static String requestOf(String id) {
+    return "invitation:" + id;
+  }
+
+  public Digest request() {
+    return Digest.of(requestOf(invitee.subject().id()));
+  }
+
   public String user() {
     return invitee.principal();
   }

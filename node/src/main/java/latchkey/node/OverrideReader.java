@@ -1,6 +1,7 @@
 package latchkey.node;
 
 import java.time.Duration;
+import java.util.Set;
 import latchkey.audit.ClusterSearch;
 import latchkey.directory.AuditedDenials;
 import latchkey.directory.DirectoryClient;
@@ -13,6 +14,7 @@ import latchkey.restore.AuditSources;
 import latchkey.restore.Basis;
 import latchkey.restore.LaterRecords;
 import latchkey.restore.LostDenials;
+import latchkey.restore.Survivors;
 import latchkey.server.Broker;
 import latchkey.server.api.RecordedEdits;
 import latchkey.wire.Feature;
@@ -81,12 +83,15 @@ final class OverrideReader {
 
   /** False if a member that did not answer may have more. */
   private boolean read(UnreadAudit.Period period) {
+    // In this order, a local lock that its region drops meanwhile is settled in the view.
+    Set<Long> surviving = node.loop.call(new Survivors(node.around)::localLocks).join();
     View view = broker.view();
     long sinceMs = Math.max(0, period.sinceMs() - Restoring.AUDIT_MARGIN.toMillis());
     var sources = new AuditSources(new LaterRecords(new Basis(view), sinceMs));
     AuditSources.Missed missed = sources.search(audit);
     var planner = new RecordedEdits(broker.keyring(), broker.layout(), "never stored");
-    for (AuditedDenials lost : LostDenials.in(sources.records(), period, view, planner)) {
+    for (AuditedDenials lost :
+        LostDenials.in(sources.records(), period, view, planner, surviving)) {
       node.loop.call(() -> directory.deny(lost)).join();
     }
     if (!missed.regions().isEmpty() && !missed.members().isEmpty()) {

@@ -275,8 +275,7 @@ public final class Restoring implements AutoCloseable {
 
   private LaterRecords readAudit(Basis basis, List<Path> files) throws IOException {
     long sinceMs = Math.max(0, completeUntilMs - AUDIT_MARGIN.toMillis());
-    long marksSinceMs = Math.max(0, sinceMs - config.settings().markLifetime().toMillis());
-    var audit = new AuditSources(new LaterRecords(basis, sinceMs, marksSinceMs));
+    var audit = new AuditSources(new LaterRecords(basis, sinceMs));
     for (Path path : files) {
       audit.read(path).forEach(file -> notes.add("Part of " + file + " could not be read."));
     }

@@ -1,6 +1,7 @@
 package latchkey.restore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 
 import com.github.luben.zstd.ZstdInputStream;
 import java.io.BufferedReader;
@@ -10,7 +11,9 @@ import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -24,25 +27,53 @@ import latchkey.audit.disk.Zstandard;
 /** Reads audit records from the store members that still run, and from files. Each call blocks. */
 public record AuditSources(LaterRecords records) {
   private static final int PAGE_RECORDS = 10_000;
+  private static final int MOST_SINGLE_SEARCHES = 100;
+  private static final long CLOCKS_DIFFER_MS = 60_000;
 
   /** The regions whose records may be missing, and the members that were silent. */
   public record Missed(Set<String> regions, Set<String> members) {}
 
   public Missed search(ClusterSearch cluster) {
-    var unanswered = new TreeSet<String>();
-    var silent = new TreeSet<String>();
+    var missed = new Missed(new TreeSet<>(), new TreeSet<>());
     for (String event : LaterRecords.EVENTS) {
-      List<Key> keys = List.of(new Key(Key.Kind.EVENT, event));
-      for (var after = Optional.of(Place.before(records.sinceMs(event))); after.isPresent(); ) {
-        var search = new Search(keys, after.get(), Long.MAX_VALUE, PAGE_RECORDS);
-        ClusterSearch.Answer answer = cluster.search(search, Set.copyOf(silent)).join();
-        answer.found().lines().lines().forEach(records::add);
-        unanswered.addAll(answer.unanswered());
-        silent.addAll(answer.silent());
-        after = answer.found().through();
-      }
+      search(cluster, missed, records.sinceMs(), event(event));
     }
-    return new Missed(unanswered, silent);
+    searchOlderLocalLocks(cluster, missed);
+    return missed;
+  }
+
+  /** One can be held for any time. Marks are far too many to be read from the beginning. */
+  private void searchOlderLocalLocks(ClusterSearch cluster, Missed missed) {
+    search(cluster, missed, 0, event("local_lock"));
+    Map<String, Long> sinceMs =
+        records.unsaved.localLocks().stream()
+            .filter(it -> it.timeMs() < records.sinceMs())
+            .collect(toMap(UnsavedMarks.Local::subject, UnsavedMarks.Local::timeMs, Math::min));
+    if (sinceMs.size() > MOST_SINGLE_SEARCHES) {
+      search(cluster, missed, Collections.min(sinceMs.values()) - CLOCKS_DIFFER_MS, event("mark"));
+      return;
+    }
+    sinceMs.forEach(
+        (subject, timeMs) -> {
+          var kind = subject.startsWith("device:") ? Key.Kind.DEVICE : Key.Kind.USER;
+          var name = new Key(kind, subject.substring(subject.indexOf(':') + 1));
+          search(cluster, missed, timeMs - CLOCKS_DIFFER_MS, name, event("mark"));
+        });
+  }
+
+  private void search(ClusterSearch cluster, Missed missed, long sinceMs, Key... keys) {
+    for (var after = Optional.of(Place.before(sinceMs)); after.isPresent(); ) {
+      var search = new Search(List.of(keys), after.get(), Long.MAX_VALUE, PAGE_RECORDS);
+      ClusterSearch.Answer answer = cluster.search(search, Set.copyOf(missed.members())).join();
+      answer.found().lines().lines().forEach(records::add);
+      missed.regions().addAll(answer.unanswered());
+      missed.members().addAll(answer.silent());
+      after = answer.found().through();
+    }
+  }
+
+  private static Key event(String name) {
+    return new Key(Key.Kind.EVENT, name);
   }
 
   /**

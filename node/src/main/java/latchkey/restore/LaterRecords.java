@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import latchkey.audit.Place;
 import latchkey.audit.Stored;
 import latchkey.model.Digest;
+import latchkey.model.Invitation;
 import latchkey.server.audit.Redaction;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.type.TypeReference;
@@ -29,36 +30,29 @@ public final class LaterRecords {
       List<Map<String, String>> marks,
       List<Map<String, String>> edits,
       List<Map<String, String>> enrolments,
+      List<Map<String, String>> drains,
       long committedLevel,
       boolean isWhole) {}
 
-  /** The events that say what was saved. */
+  /** The events that say what was saved in the directory. */
   public static final Set<String> EVENTS =
-      Set.of("change", "edit", "enrol", "local_lock", "mark", "upgrade");
+      Set.of("change", "drain", "edit", "enrol", "mark", "undrain", "upgrade");
 
   private static final TypeReference<Map<String, String>> FIELDS = new TypeReference<>() {};
 
   private final Basis basis;
   private final long sinceMs;
-  private final long marksSinceMs;
   final UnsavedMarks unsaved = new UnsavedMarks();
   private final Map<Long, NavigableMap<Place, Map<String, String>>> byIndex = new TreeMap<>();
   private final Map<String, NavigableMap<Place, Map<String, String>>> editsByRequest =
       new HashMap<>();
 
-  public LaterRecords(Basis basis, long sinceMs) {
-    this(basis, sinceMs, sinceMs);
-  }
-
   /**
    * @param sinceMs an {@code edit} is written before its change has an index, so those from this
    *     time on are kept until it is known whether they matter. So is one of any time that was
    *     planned on all that the basis has
-   * @param marksSinceMs no later than that. A local lock waits to be saved for as long as a cut
-   *     lasts
    */
-  public LaterRecords(Basis basis, long sinceMs, long marksSinceMs) {
-    this.marksSinceMs = marksSinceMs;
+  public LaterRecords(Basis basis, long sinceMs) {
     this.basis = basis;
     this.sinceMs = sinceMs;
   }
@@ -67,22 +61,16 @@ public final class LaterRecords {
     return sinceMs;
   }
 
-  long sinceMs(String event) {
-    return event.equals("mark") || event.equals("local_lock") ? marksSinceMs : sinceMs;
-  }
-
   /** Takes one line of an audit file, and says whether it is a record. */
   public boolean add(String line) {
     Stored record = Stored.parse(line);
-    if (record == null || !EVENTS.contains(record.field("event"))) {
+    if (record == null || !(EVENTS.contains(record.field("event")) || isAboutMarks(record))) {
       return record != null;
     }
     try {
-      if (isAboutMarks(record) && record.timeMs() >= sinceMs(record.field("event"))) {
-        unsaved.add(
-            record.place(),
-            JsonMapper.shared().readValue(line, FIELDS),
-            basis.lacks(number(record.field("index"))));
+      if (isAboutMarks(record)) {
+        Map<String, String> fields = JsonMapper.shared().readValue(line, FIELDS);
+        unsaved.add(record.place(), fields, isLost(fields, number(record.field("index"))));
       }
       if (record.field("event").equals("edit")) {
         if (record.timeMs() >= sinceMs || basis.lacks(number(record.field("basis")) + 1)) {
@@ -102,10 +90,18 @@ public final class LaterRecords {
     }
   }
 
+  private boolean isLost(Map<String, String> record, long index) {
+    return basis.lacks(index) && !basis.hasKept(Digest.of(requestOf(record)), index);
+  }
+
+  /** A local lock can be held for any time. */
   private boolean isAboutMarks(Stored record) {
     return switch (record.field("event")) {
-      case "mark" -> record.timeMs() >= sinceMs || !record.field("local_lock").isEmpty();
-      case "change" -> !record.field("marks").isEmpty();
+      case "mark" ->
+          record.timeMs() >= sinceMs
+              || !record.field("local_lock").isEmpty()
+              || record.field("kind").equals("unlock");
+      case "change" -> record.timeMs() >= sinceMs && !record.field("marks").isEmpty();
       case "local_lock" -> true;
       default -> false;
     };
@@ -121,10 +117,7 @@ public final class LaterRecords {
     var changes = new ArrayList<Change>();
     byIndex.forEach(
         (index, records) -> {
-          var lacking =
-              records.values().stream()
-                  .filter(it -> !basis.hasKept(Digest.of(requestOf(it)), index))
-                  .toList();
+          var lacking = records.values().stream().filter(it -> isLost(it, index)).toList();
           if (!lacking.isEmpty()) {
             changes.add(change(index, lacking));
           }
@@ -155,6 +148,7 @@ public final class LaterRecords {
         marks,
         edits,
         ofEvent("enrol", records),
+        records.stream().filter(it -> field(it, "event").endsWith("drain")).toList(),
         level,
         isWhole);
   }
@@ -201,6 +195,9 @@ public final class LaterRecords {
 
   /** A retry may come under another sign-in of the same principal, which ends a sign-in's id. */
   static String requestOf(Map<String, String> record) {
+    if (record.containsKey("invitation")) {
+      return Invitation.requestOf(field(record, "invitation"));
+    }
     return field(record, "sign_in").replaceFirst(".*:", "") + ' ' + field(record, "request_id");
   }
 

@@ -3,6 +3,7 @@ package latchkey.restore;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import latchkey.directory.AuditedDenials;
 import latchkey.directory.LockOrigins;
@@ -15,33 +16,45 @@ import latchkey.model.Edit;
 import latchkey.model.Mark;
 import latchkey.model.Prefix;
 import latchkey.server.api.RecordedEdits;
+import latchkey.wire.Feature;
 
 /** What a {@link Replay} on a copy of the running directory denies, for that directory to take. */
 public final class LostDenials implements Mirror.Listener {
+  /** The origin of a lock that stands for a local one. */
+  private static final long A_LOCAL_LOCK = Long.MAX_VALUE;
+
   private final List<AuditedDenials> all = new ArrayList<>();
   private final List<Delta> steps = new ArrayList<>();
 
   private LostDenials() {}
 
+  /**
+   * @param surviving the numbers of the local locks that a region still has
+   */
   public static List<AuditedDenials> in(
-      LaterRecords records, UnreadAudit.Period period, View view, RecordedEdits planner) {
+      LaterRecords records,
+      UnreadAudit.Period period,
+      View view,
+      RecordedEdits planner,
+      Set<Long> surviving) {
     var found = new LostDenials();
     var copy = new Mirror();
     copy.jumpTo(view);
     copy.listen(found);
     var replay = new Replay(copy, new LockOrigins(), planner);
-    long lostAt = 0;
-    for (LaterRecords.Change change : records.changes()) {
+    List<LaterRecords.Change> changes = records.changes();
+    long[] commits =
+        changes.stream()
+            .filter(it -> Feature.AUDITED_OVERRIDES.isOnAt((int) it.committedLevel()))
+            .mapToLong(LaterRecords.Change::index)
+            .toArray();
+    for (LaterRecords.Change change : changes) {
       long index = change.index();
       if (!change.isFromAnEarlierEra() || index <= period.basis()) {
         continue;
       }
-      // The disk's last changes are known by their requests. Any other is as good as those before
-      // it.
-      if (hasARequest(change)) {
-        lostAt = index;
-      } else if (index <= Eras.newestBeside(index, period.tips())
-          && (lostAt == 0 || Eras.of(lostAt) != Eras.of(index))) {
+      if (index <= Eras.newestBeside(index, period.tips())
+          && wasKeptUnnoted(change, Eras.newestBeside(index, commits), records.unsaved)) {
         continue;
       }
       replay.make(change);
@@ -53,13 +66,25 @@ public final class LostDenials implements Mirror.Listener {
     }
     replay.markInDoubt(records, period.untilMs());
     found.endChange(0, LockOrigins.AN_EDIT);
+    replay.saveLocalLocks(records, surviving, period.basis(), period.untilMs());
+    found.endChange(0, A_LOCAL_LOCK);
     return found.all;
   }
 
-  /** An enrolment has none, nor has the saving of a local lock. */
-  private static boolean hasARequest(LaterRecords.Change change) {
-    return !change.edits().isEmpty()
-        || change.marks().stream().anyMatch(it -> it.containsKey("request_id"));
+  /**
+   * The disk's last changes are known by their requests. An enrolment from before the commit has
+   * none. Nor has the saving of a local lock, which is made again unless it stands or was released.
+   */
+  private static boolean wasKeptUnnoted(
+      LaterRecords.Change change, long commit, UnsavedMarks unsaved) {
+    return change.edits().isEmpty()
+        && (change.enrolments().isEmpty() || change.index() < commit)
+        && change.marks().stream()
+            .allMatch(
+                it ->
+                    !it.containsKey("request_id")
+                        && unsaved.wasUnlockedAfter(
+                            LaterRecords.field(it, "subject"), change.index()));
   }
 
   @Override

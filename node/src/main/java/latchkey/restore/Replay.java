@@ -11,8 +11,10 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import latchkey.api.RecordKind;
+import latchkey.consensus.floor.FloorOverride;
 import latchkey.directory.LockOrigins;
 import latchkey.feed.Delta;
+import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Account;
@@ -42,6 +44,7 @@ public final class Replay {
   private final Mirror mirror;
   private final LockOrigins origins;
   private final RecordedEdits planner;
+  private final long firstIndex;
   private final Set<String> notes = new LinkedHashSet<>();
 
   /** An import can bring thousands of these, which must not bury the others. */
@@ -53,6 +56,7 @@ public final class Replay {
     this.origins = origins;
     this.mirror = mirror;
     this.planner = planner;
+    firstIndex = mirror.index();
   }
 
   /** Returns how many changes the records tell of. */
@@ -70,48 +74,77 @@ public final class Replay {
    * @param surviving the numbers of those that a region still has
    */
   public void saveLocalLocks(LaterRecords records, Set<Long> surviving) {
-    var marks = new ArrayList<Mark>();
-    records
-        .unsaved
-        .localLocks()
-        .forEach(
-            (number, record) -> {
-              Subject subject = subjectOf(field(record, "subject")).orElse(null);
-              if (subject == null
-                  || surviving.contains(number)
-                  || mirror.view().marks().settledAt(number) != 0) {
-                return;
-              }
-              if (hadTheRight(record, subject)
-                  && mirror.view().marks().lockOn(Subject.principal(authorOf(record))) == 0) {
-                marks.add(new Mark(Mark.Kind.LOCK, subject, number));
-                notes.add(
-                    subject.id()
-                        + " is locked, because a region that gave nothing had a local lock on it.");
-              } else {
-                notes.add(
-                    "The local lock on "
-                        + subject.id()
-                        + " is not taken, since its author has lost the right.");
-              }
-            });
-    write(marks);
+    saveLocalLocks(records, surviving, mirror.index(), Long.MAX_VALUE);
+  }
+
+  /** The same for those from before a time, at which the directory of this index was lost. */
+  void saveLocalLocks(LaterRecords records, Set<Long> surviving, long lostIndex, long untilMs) {
+    var marks = new LinkedHashSet<Mark>();
+    var heirs = new Heirs(mirror.view());
+    for (UnsavedMarks.Local lock : records.unsaved.localLocks()) {
+      Subject subject = subjectOf(lock.subject()).orElse(null);
+      Marks known = mirror.view().marks();
+      if (subject == null
+          || lock.timeMs() >= untilMs
+          || surviving.contains(lock.number())
+          || known.settledAt(lock.number()) != 0) {
+        continue;
+      }
+      // No record tells of a local lock that an earlier restore or override saved.
+      boolean mayBeSaved =
+          lock.wasOffered() || Eras.of(lostIndex) >= FloorOverride.eraAfter(0, lock.timeMs());
+      if (mayBeSaved
+          && (records.unsaved.wasUnlockedSince(lock.subject(), lock.timeMs())
+              || (!lock.wasOffered() && known.lockOn(subject) != 0))) {
+        continue;
+      }
+      if (hadTheRight(lock.record(), subject)
+          && known.lockOn(Subject.principal(authorOf(lock.record()))) == 0) {
+        marks.add(new Mark(Mark.Kind.LOCK, subject, lock.number()));
+        notes.add(
+            subject.id()
+                + " is locked, because a region that gave nothing had a local lock on it.");
+        marks.addAll(passedOn(subject, LaterRecords.number(field(lock.record(), "basis")), heirs));
+      } else {
+        notes.add(
+            "The local lock on %s is not taken, since its author has lost the right."
+                .formatted(subject.id()));
+      }
+    }
+    write(List.copyOf(marks));
+  }
+
+  /** A lock on each other record that has taken what this one had at the index. */
+  private List<Mark> passedOn(Subject subject, long index, Heirs heirs) {
+    // A change that is made again may get a lower index than it had.
+    List<Subject> others = heirs.of(subject, Math.min(index, firstIndex)).toList();
+    others.forEach(
+        it -> notes.add("%s is locked, because it was %s.".formatted(it.id(), subject.id())));
+    return others.stream().map(it -> new Mark(Mark.Kind.LOCK, it, 0)).toList();
   }
 
   /** Makes the revocations and locks that were asked for until then, with no known outcome. */
   void markInDoubt(LaterRecords records, long untilMs) {
     var marks = new LinkedHashSet<Mark>();
+    var heirs = new Heirs(mirror.view());
     for (Map<String, String> record : records.unsaved.inDoubt(records.sinceMs(), untilMs)) {
-      subjectOf(field(record, "subject"))
-          .filter(it -> hadTheRight(record, it) && mirror.view().estate().mayHave(it))
-          .flatMap(it -> lastingPartOf(field(record, "kind"), it))
-          .ifPresent(marks::add);
-    }
-    for (Mark mark : marks) {
-      notes.add(
-          "%s is %s, because that was asked for and may have been saved."
-              .formatted(
-                  mark.subject().id(), mark.kind() == Mark.Kind.LOCK ? "locked" : "revoked"));
+      Mark mark =
+          subjectOf(field(record, "subject"))
+              .filter(it -> hadTheRight(record, it))
+              .flatMap(it -> lastingPartOf(field(record, "kind"), it))
+              .orElse(null);
+      if (mark == null) {
+        continue;
+      }
+      boolean locks = mark.kind() == Mark.Kind.LOCK;
+      if (mirror.view().estate().mayHave(mark.subject())) {
+        marks.add(mark);
+        notes.add(
+            "%s is %s, because that was asked for and may have been saved."
+                .formatted(mark.subject().id(), locks ? "locked" : "revoked"));
+      } else if (locks) {
+        marks.addAll(passedOn(mark.subject(), 0, heirs));
+      }
     }
     write(List.copyOf(marks));
   }
@@ -151,6 +184,11 @@ public final class Replay {
       edits.stream().filter(this::differs).forEach(this::denyInstead);
     } else {
       edit(edits);
+      for (Map<String, String> order : change.drains()) {
+        notes.add(
+            "The %s of %s is lost. Run it again if it is still wanted."
+                .formatted(field(order, "event"), field(order, "drained")));
+      }
     }
     if (!change.isWhole()) {
       notes.add("Some records of the change at index " + change.index() + " were not found.");
@@ -176,7 +214,8 @@ public final class Replay {
   }
 
   private void mark(LaterRecords.Change change) {
-    var marks = new ArrayList<Mark>();
+    var marks = new LinkedHashSet<Mark>();
+    var heirs = new Heirs(mirror.view());
     for (Map<String, String> record : change.marks()) {
       Subject subject = subjectOf(field(record, "subject")).orElse(null);
       if (subject == null) {
@@ -186,6 +225,7 @@ public final class Replay {
       Optional<Mark> lasting = lastingPartOf(kind, subject);
       lasting.ifPresent(marks::add);
       if (kind.equals("lock") && lasting.isPresent() && change.isFromAnEarlierEra()) {
+        marks.addAll(passedOn(subject, change.index(), heirs));
         notes.add(
             subject.id()
                 + " is locked, because an earlier restore or override may have lost that lock.");
@@ -193,7 +233,7 @@ public final class Replay {
         notes.add(subject.id() + " stays locked, though the audit log has an unlock.");
       }
     }
-    origins.write(marks, change.index(), mirror);
+    origins.write(List.copyOf(marks), change.index(), mirror);
   }
 
   /**

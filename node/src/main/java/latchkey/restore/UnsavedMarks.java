@@ -19,15 +19,33 @@ import latchkey.model.Refusal;
  * directory until its region's cut heals.
  */
 final class UnsavedMarks {
+  /**
+   * A local lock, with its earliest record.
+   *
+   * @param wasOffered its region has asked the directory to save it
+   */
+  record Local(long number, long timeMs, Map<String, String> record, boolean wasOffered) {
+    String subject() {
+      return field(record, "subject");
+    }
+
+    private Local with(Local other) {
+      Local first = other.timeMs < timeMs ? other : this;
+      return new Local(number, first.timeMs, first.record, wasOffered || other.wasOffered);
+    }
+  }
+
   private record Attempts(String request, String server) {}
 
   private final Map<Attempts, NavigableMap<Place, Map<String, String>>> asked = new HashMap<>();
-  private final Map<Long, Map<String, String>> localLocks = new TreeMap<>();
+  private final Map<Long, Local> localLocks = new TreeMap<>();
   private final Set<String> savedRequests = new HashSet<>();
   private final Set<Long> settledLocks = new HashSet<>();
 
   /** A state that has an unlock also has whatever became of an earlier mark on its subject. */
   private final Map<String, Long> unlockedAtMs = new HashMap<>();
+
+  private final Map<String, Long> unlockedAtIndex = new HashMap<>();
 
   /**
    * Takes a {@code mark}, a {@code change} of marks or a {@code local_lock}, and whether the
@@ -41,9 +59,12 @@ final class UnsavedMarks {
       settledLocks.add(localLock);
       if (field(record, "kind").equals("unlock") && !isLost) {
         unlockedAtMs.merge(field(record, "subject"), place.timeMs(), Math::max);
+        unlockedAtIndex.merge(field(record, "subject"), number(field(record, "index")), Math::max);
       }
     } else if (localLock != 0) {
-      localLocks.putIfAbsent(localLock, record);
+      boolean isOffered = field(record, "event").equals("mark");
+      localLocks.merge(
+          localLock, new Local(localLock, place.timeMs(), record, isOffered), Local::with);
     } else {
       asked
           .computeIfAbsent(new Attempts(request, place.server()), _ -> new TreeMap<>())
@@ -63,20 +84,24 @@ final class UnsavedMarks {
         });
     return marks.entrySet().stream()
         .filter(it -> sinceMs <= it.getKey().timeMs() && it.getKey().timeMs() < untilMs)
-        .filter(
-            it ->
-                it.getKey().timeMs()
-                    >= unlockedAtMs.getOrDefault(field(it.getValue(), "subject"), 0L))
+        .filter(it -> !wasUnlockedSince(field(it.getValue(), "subject"), it.getKey().timeMs()))
         .map(Map.Entry::getValue)
         .filter(it -> it.containsKey("subject"))
         .toList();
   }
 
-  /** The records of those that were neither saved nor lifted, by their numbers. */
-  Map<Long, Map<String, String>> localLocks() {
-    var standing = new TreeMap<>(localLocks);
-    standing.keySet().removeAll(settledLocks);
-    return standing;
+  /** Those that no record shows as saved or lifted. */
+  List<Local> localLocks() {
+    return localLocks.values().stream().filter(it -> !settledLocks.contains(it.number())).toList();
+  }
+
+  /** By an unlock that was not lost. */
+  boolean wasUnlockedSince(String subject, long timeMs) {
+    return unlockedAtMs.getOrDefault(subject, 0L) > timeMs;
+  }
+
+  boolean wasUnlockedAfter(String subject, long index) {
+    return unlockedAtIndex.getOrDefault(subject, 0L) > index;
   }
 
   private static boolean isARefusal(Map<String, String> record) {

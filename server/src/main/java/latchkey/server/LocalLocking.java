@@ -294,7 +294,9 @@ public final class LocalLocking {
         "request_id",
         requestId,
         "local_lock",
-        Long.toString(lock.number()));
+        Long.toString(lock.number()),
+        "basis",
+        Long.toString(lock.index()));
   }
 
   private static String[] fields(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 import latchkey.api.ChangesRequest;
 import latchkey.api.Json;
 import latchkey.api.RecordKind;
+import latchkey.consensus.floor.FloorOverride;
 import latchkey.directory.AuditedDenials;
 import latchkey.directory.LockOrigins;
 import latchkey.directory.Proposal;
@@ -26,8 +28,10 @@ import latchkey.feed.Mirror;
 import latchkey.feed.Sample;
 import latchkey.feed.View;
 import latchkey.model.Device;
+import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
+import latchkey.model.Invitation;
 import latchkey.model.Layout;
 import latchkey.model.LostHistory;
 import latchkey.model.Mark;
@@ -61,6 +65,7 @@ class AuditReplayTest {
   private final Mirror restored = new Mirror();
   private final LockOrigins origins = new LockOrigins();
   private final List<String> lines = new ArrayList<>();
+  private long overriddenAtMs = Long.MAX_VALUE;
 
   @BeforeEach
   void backUp() {
@@ -326,6 +331,13 @@ class AuditReplayTest {
   }
 
   @Test
+  void aDrainThatIsLostIsNamed() {
+    record("drain", "outcome", "ok", "drained", "east", "index", "3");
+
+    assertThat(replay()).singleElement().asString().startsWith("The drain of east is lost");
+  }
+
+  @Test
   void aCommitOfALevelIsMadeAgain() {
     var earlier = new Mirror();
     earlier.step(new Delta.Raised(Level.NEWEST - 1));
@@ -417,33 +429,96 @@ class AuditReplayTest {
     var planner = new RecordedEdits(Sample.KEYRING, LAYOUT, "stand-in");
     return LostDenials.in(
         records,
-        new UnreadAudit.Period(basis, 0, 0, new long[] {basis + tail}),
+        new UnreadAudit.Period(basis, 0, overriddenAtMs, new long[] {basis + tail}),
         restored.view(),
-        planner);
+        planner,
+        Set.of(SURVIVING));
   }
 
   @Test
-  void anEnrolmentAtTheEndOfTheDiskIsLostOnlyIfAnEarlierChangeWas() {
+  void anEnrolmentAtTheEndOfTheDiskIsLostUnlessTheDiskHasItsInvitation() {
     long basis = lost.index();
-    record("enrol", "outcome", "ok", "user", "alice", "index", "" + (basis + 2));
+    long print = LostHistory.printOf(Digest.of(Invitation.requestOf("kept")), basis + 1);
+    restored.jumpTo(restored.view().renumbered(Eras.firstIndexOf(7), basis, print));
+    record("enrol", "invitation", "kept", "user", "alice", "index", "" + (basis + 1));
+    assertThat(lockedSince(basis, 2)).isEmpty();
+
+    record("enrol", "invitation", "lost", "user", "alice", "index", "" + (basis + 1));
+    assertThat(lockedSince(basis, 2)).containsExactly(ALICE);
+
+    record("upgrade", "level", "" + Level.NEWEST, "index", "" + (basis + 2));
+    assertThat(lockedSince(basis, 2)).as("none was noted before the commit").isEmpty();
+  }
+
+  @Test
+  void soIsALocalLockThatWasSavedThereUnlessItWasReleased() {
+    long basis = lost.index();
     beginAnEra();
-    assertThat(lostSince(basis, 2)).isEmpty();
+    record("mark", "kind", "lock", "subject", ALICE.id(), "index", "" + (basis + 1));
+    assertThat(lockedSince(basis, 2)).containsExactly(ALICE);
 
-    record(
-        "mark",
-        "kind",
-        "lock",
-        "subject",
-        "device:core-1",
-        "request_id",
-        "r",
-        "index",
-        "" + (basis + 1));
+    record("mark", "kind", "unlock", "subject", ALICE.id(), "index", "" + restored.index());
+    assertThat(lockedSince(basis, 2)).isEmpty();
+  }
 
-    assertThat(lostSince(basis, 2))
-        .flatMap(AuditedDenials::marks)
+  @Test
+  void anOverrideTakesTheLocalLocksFromBeforeItThatNoRegionHas() {
+    String admin = addAnAdmin();
+    long basis = restored.index();
+    beginAnEra();
+    lockLocally(ALICE, admin, SURVIVING + 1);
+    lockLocally(Subject.device("core-1"), admin, SURVIVING);
+
+    assertThat(lockedSince(basis, 0)).containsExactly(ALICE);
+    overriddenAtMs = 1;
+    assertThat(lockedSince(basis, 0)).isEmpty();
+  }
+
+  @Test
+  void aRestoreTakesOneOfAnyAge() {
+    lockLocally(ALICE, addAnAdmin(), SURVIVING + 1);
+
+    replay(Long.MAX_VALUE);
+
+    assertThat(locked()).containsExactly(ALICE);
+  }
+
+  @Test
+  void andPutsItOnTheBoxsNewName() {
+    String admin = addAnAdmin();
+    lost.jumpTo(restored.view());
+    lockLocally(Subject.device("core-1"), admin, SURVIVING + 1);
+    apply(
+        "{'devices': [{'name': 'core-2', 'address': '192.0.2.0/30', 'platform': 'nxos', 'region': 'east'}], 'remove': {'devices': ['core-1']}}");
+    restored.jumpTo(lost.view());
+
+    assertThat(replay()).contains("device:core-2 is locked, because it was device:core-1.");
+    assertThat(locked()).contains(Subject.device("core-2"));
+  }
+
+  @Test
+  void butNotAgainOnceAnEarlierRestoreHasAndItWasReleased() {
+    lockLocally(ALICE, addAnAdmin(), SURVIVING + 1);
+    long nextDayMs = Instant.parse("2027-01-06T00:00:00Z").toEpochMilli();
+    long first = Eras.firstIndexOf(FloorOverride.eraAfter(0, nextDayMs));
+    restored.jumpTo(restored.view().renumbered(first, restored.index()));
+    record("mark", "kind", "unlock", "subject", ALICE.id(), "index", "" + first);
+    lines.add(lines.removeLast().replace("01-05", "01-06"));
+
+    replay(Long.MAX_VALUE);
+
+    assertThat(locked()).isEmpty();
+  }
+
+  private void lockLocally(Subject subject, String signIn, long number) {
+    record("local_lock", "subject", subject.id(), "sign_in", signIn, "local_lock", "" + number);
+  }
+
+  private List<Subject> lockedSince(long basis, int tail) {
+    return lostSince(basis, tail).stream()
+        .flatMap(it -> it.marks().stream())
         .map(Mark::subject)
-        .contains(ALICE);
+        .toList();
   }
 
   @Test
@@ -591,7 +666,7 @@ class AuditReplayTest {
   }
 
   private List<String> replay(long sinceMs) {
-    var records = new LaterRecords(new Basis(restored.view()), sinceMs, sinceMs);
+    var records = new LaterRecords(new Basis(restored.view()), sinceMs);
     assertThat(lines).allMatch(records::add);
     var replay =
         new Replay(restored, origins, new RecordedEdits(Sample.KEYRING, LAYOUT, "stand-in"));
