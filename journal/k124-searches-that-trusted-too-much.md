@@ -9,8 +9,28 @@ A server and the member with its newest records died together. The server's repl
 A server that starts with no files now says for how long it has run. A member then keeps its predecessor's last word, and doubts each member that it has not heard since.
 An id for the disk was the first idea, but each member would have had to store it. A flag alone would make a member that has restarted doubt every server of a new cluster.
 
-It needs level 6. A server that returns with an *older* disk is still believed.
+It needs level 6.
 Test: `SureCopiesTest.aReplacementDoesNotVouchForWhatItsPredecessorSentToASilentMember`.
+
+## An older disk
+
+A server that came back from a backup vouched for its predecessor in the same way. Each of its words now says how far its files go, as the sum of the highest numbers of their runs, and how far they went at its start. A member that sees a new start fall short of the last word treats it as a replacement.
+A list of the runs' ends would be exact, but can hold hundreds, in every poll. Doubting every restart needs no number, but would name the region after a plain crash beside a dead member. The sum falls if the retention deletes a whole run between the two words, which only doubts a silent member for longer.
+Test: `SureCopiesTest.norDoesAServerThatReturnsWithAnOlderDisk`.
+
+## A region that is lost in a cut
+
+Servers report only while current, and a server's lost records were taken to end a minute after its last report. A search of the rest of a cut therefore exited 0, until a server with that id started again.
+From level 6 the doubt runs until the region has reported without that server. Letting it run for ever would spoil every search after a server is retired. A run also stands for the unlisted ones after it, which began in the cut or were forgotten.
+Test: `ServerRegisterTest.aServerIsMissedOnlyOnceItsRegionReportsWithoutIt`.
+
+## What no search can know
+
+In each case every machine that is left holds the same bytes as in a history with no such record.
+
+- A server of 0.1.0 that has been down since before the upgrade. That release wrote no list of servers.
+- Records that a server wrote after its last word, if it and the member that took them both lose them. A word follows a batch within about a second, and it may have named that member as absent. To wait for the word would put a second round trip into every login.
+- After a rebuild from backups that hold a server's last reported record, what it wrote later. The same goes for a server that had reported no record at all. Naming every such period would name each cut of each region for good, since a rebuild leaves no other trace in the directory.
 
 ## The lost start of a run
 

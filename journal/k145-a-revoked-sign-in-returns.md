@@ -28,4 +28,5 @@ Refusing every old sign-in would break `logout --revoke` after a weekend.
 ## Second pass
 
 A principal's `Retirement` now also keeps the last 64 of its sign-ins that a mark has named, and those are refused too. Older ones need no entry once a later mark has moved the epoch past them. So a sign-in can return only if 64 others of its principal were revoked within about a day after it, and none since.
+A second reader tried to close that by moving the epoch when the list overflows, and dropped it. It would refuse a good sign-in's revocation to spare others a denial, and we never trade that way. Two histories that differ only in which of many sign-ins were revoked need an entry for each, kept for good.
 To move the epoch at every such mark needs no list, but would refuse the `logout --revoke` of a good sign-in from the same day. Test: `LogoutTest.norIfItWasRevokedAloneThoughAnotherSignInOfThatTimeStillDoes`.

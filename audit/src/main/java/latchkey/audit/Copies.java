@@ -110,7 +110,11 @@ public final class Copies {
     backlog = new Backlog(self.id(), loop, own, members, regionsMembers);
     disclosure =
         new Disclosure(
-            self.id(), own, members, () -> blank ? 1 + loop.monotonicMs() - startedMs : 0);
+            self.id(),
+            own,
+            members,
+            loop.wallMs(),
+            () -> blank ? 1 + loop.monotonicMs() - startedMs : 0);
     if (searched) {
       members.tell(new Hearing());
     }
@@ -135,6 +139,7 @@ public final class Copies {
    */
   public CompletableFuture<Void> keep(Batch batch, boolean vital) {
     writing.incrementAndGet();
+    disclosure.keeping(batch.ranges());
     if (resting) {
       loop.execute(this::endRest);
     }

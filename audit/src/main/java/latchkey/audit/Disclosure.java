@@ -1,9 +1,13 @@
 package latchkey.audit;
 
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import latchkey.audit.Members.Member;
 
 /**
@@ -25,8 +29,15 @@ final class Disclosure {
   /** What has been acknowledged, and not yet seen on its disk or on two members. */
   private Ranges fresh = Ranges.NONE;
 
+  /** The runs that it has written to since its start. */
+  private final Set<String> ownRuns = new HashSet<>();
+
+  private final long startedMs;
+  private long found = -1;
+
   /** {@code blankForMs} is as in {@link Unshared}. */
-  Disclosure(String server, OwnDisk own, Members members, LongSupplier blankForMs) {
+  Disclosure(String server, OwnDisk own, Members members, long startedMs, LongSupplier blankForMs) {
+    this.startedMs = startedMs;
     this.blankForMs = blankForMs;
     this.own = own;
     this.members = members;
@@ -35,6 +46,11 @@ final class Disclosure {
 
   static Ranges unreadOf(String server) {
     return Ranges.of(server, "unread", 1, 2);
+  }
+
+  /** For any thread, before the own disk can have them. */
+  synchronized void keeping(Ranges records) {
+    records.list().forEach(it -> ownRuns.add(it.run()));
   }
 
   /** For any thread. */
@@ -78,7 +94,25 @@ final class Disclosure {
   private CompletableFuture<?> tell(Ranges unshared, List<String> unused) {
     return members.poll(
         true,
-        Optional.of(new Unshared(unshared, unused, members.absent(), blankForMs.getAsLong())));
+        Optional.of(
+            new Unshared(unshared, unused, members.absent(), blankForMs.getAsLong(), reach())));
+  }
+
+  private synchronized Optional<Unshared.Reach> reach() {
+    return known()
+        .map(
+            all -> {
+              found = found < 0 ? endsOf(all, run -> !ownRuns.contains(run)) : found;
+              return new Unshared.Reach(startedMs, found, endsOf(all, _ -> true));
+            });
+  }
+
+  private static long endsOf(Ranges records, Predicate<String> ofRun) {
+    var ends = new HashMap<String, Long>();
+    records.list().stream()
+        .filter(it -> ofRun.test(it.run()))
+        .forEach(it -> ends.merge(it.run(), it.end(), Math::max));
+    return ends.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** With one member silent already, the silence of another names the region in any case. */

@@ -8,11 +8,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import latchkey.audit.Members.Member;
 import latchkey.runtime.Loop;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,8 +63,11 @@ final class Stragglers {
 
   private final Map<String, Deque<Heard>> servers = new HashMap<>();
 
-  /** The last words of servers that have been replaced, for which no later word can answer. */
+  /** The last words of servers that have lost files, for which no later word can answer. */
   private final Set<Heard> replaced = new HashSet<>();
+
+  /** Each server's last word that said how far its files go. */
+  private final Map<String, Heard> lastCounted = new HashMap<>();
 
   private final Map<Loss, Long> lostAtMs = new HashMap<>();
   private final Set<Loss> logged = new HashSet<>();
@@ -80,7 +85,9 @@ final class Stragglers {
   Stragglers(Loop loop, Members members, Writers writers) {
     this.writers = writers;
     recalled =
-        new Heard(loop.monotonicMs() - GONE_MS, new Unshared(Ranges.NONE, List.of(), List.of(), 0));
+        new Heard(
+            loop.monotonicMs() - GONE_MS,
+            new Unshared(Ranges.NONE, List.of(), List.of(), 0, Optional.empty()));
     this.loop = loop;
     this.members = members;
   }
@@ -90,6 +97,7 @@ final class Stragglers {
     if (writers.unfinished().contains(server) && word.replaces(lastOf(server))) {
       replaced.add(lastOf(server));
     }
+    unshared.reach().ifPresent(reach -> compare(reach, lastCounted.put(server, word)));
     if (writers.heard().add(server)) {
       newcomers.add(server);
     }
@@ -98,6 +106,12 @@ final class Stragglers {
     heard.add(word);
     if (heard.size() > MOST_KEPT) {
       heard.remove();
+    }
+  }
+
+  private void compare(Unshared.Reach reach, @Nullable Heard earlier) {
+    if (earlier != null && reach.fallsShortOf(earlier.unshared().reach().orElseThrow())) {
+      replaced.add(earlier);
     }
   }
 

@@ -1,6 +1,7 @@
 package latchkey.audit;
 
 import java.util.List;
+import java.util.Optional;
 import latchkey.wire.Since;
 
 /**
@@ -12,9 +13,25 @@ import latchkey.wire.Since;
  * @param absent the members that have long been silent, which it turns to only when others fail
  * @param blankForMs how long ago it started, if that was with no files; or else 0. It then knows
  *     nothing of what was written under its id before
+ * @param reach absent until it has read its files
  */
 record Unshared(
     Ranges records,
     List<String> neighbours,
     @Since(4) List<String> absent,
-    @Since(6) long blankForMs) {}
+    @Since(6) long blankForMs,
+    @Since(6) Optional<Reach> reach) {
+  /**
+   * How far a server's files go: the sum of the highest numbers of their runs.
+   *
+   * @param startedMs tells one run from the next
+   * @param found before this run
+   * @param now with this run's
+   */
+  record Reach(long startedMs, long found, long now) {
+    /** Whether it has started with an older disk than the one which that word spoke of. */
+    boolean fallsShortOf(Reach earlier) {
+      return startedMs != earlier.startedMs && found < earlier.now;
+    }
+  }
+}

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import latchkey.audit.SimulatedRegion.Host;
-import latchkey.testing.KnownIssue;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
@@ -88,12 +87,14 @@ class SureCopiesTest {
     assertWhole(region.server);
   }
 
-  @Test
-  @KnownIssue
-  void norDoesAServerThatReturnsWithAnOlderDisk() {
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norDoesAServerThatReturnsWithAnOlderDisk(long seed) {
+    region = new SimulatedRegion(seed, Map.of());
     region.refusesAtOnce = true;
     region.load(6000);
-    region.members.getFirst().machine.process().kill();
+    Host member = region.members.getFirst();
+    member.machine.process().kill();
     region.server.destroy();
     Stored old = region.acknowledged.getFirst();
     region.server.disk.put(old.place(), old);
@@ -101,6 +102,10 @@ class SureCopiesTest {
     region.scheduler.runFor(20_000);
 
     assertThat(unanswered(region.server)).contains("west");
+
+    member.start();
+    region.scheduler.runFor(10_000);
+    assertWhole(region.server);
   }
 
   @Test

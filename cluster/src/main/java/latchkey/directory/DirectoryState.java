@@ -126,7 +126,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       case DirectoryCommand.Advance(Growth growth) -> advance(growth);
       case DirectoryCommand.AdvanceDrain(Drains.Progress progress) ->
           settle(view().drains().after(progress, view().index() + 1));
-      case DirectoryCommand.Enlist report -> servers.take(report, nowMs);
+      case DirectoryCommand.Enlist report -> servers.take(report, nowMs, level());
       case DirectoryCommand.Prune(long markLifetimeMs) -> prune(markLifetimeMs);
       case DirectoryCommand.AddSalt(long salt) ->
           needsSalt()
@@ -528,7 +528,8 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
     String name = enrol.invitation().user();
     Account account = view().estate().accounts().get(name);
     if (account != null && account.enrolmentVersion() == enrol.enrolment().version()) {
-      return new Saved(view().index());
+      long savedAt = changes.savedAt(enrol.invitation().request());
+      return new Saved(savedAt != 0 ? savedAt : view().index());
     }
     enrol.invitation().checkOpen(view().estate(), view().marks(), level(), nowMs);
     if (view().isOfAnotherHistory(enrol.invitation().by())) {

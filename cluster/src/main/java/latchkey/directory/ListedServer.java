@@ -2,14 +2,18 @@ package latchkey.directory;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import latchkey.wire.Since;
 
 /**
  * What the directory knows of one server.
  *
  * @param runs the oldest first
+ * @param missedAtMs when another server of its region first reported though this one was overdue,
+ *     or 0. Until then it may have been writing in a cut
  */
-public record ListedServer(String id, String region, long seenAtMs, List<Run> runs) {
+public record ListedServer(
+    String id, String region, long seenAtMs, List<Run> runs, @Since(6) long missedAtMs) {
   /** How often a server that is current reports. */
   public static final long PERIOD_MS = 60_000;
 
@@ -48,12 +52,27 @@ public record ListedServer(String id, String region, long seenAtMs, List<Run> ru
    */
   public record Run(long fromMs, long untilMs, Optional<Kept> last) {}
 
-  /** With only the runs that overlap these times. */
+  ListedServer missedAt(long timeMs) {
+    return new ListedServer(id, region, seenAtMs, runs, timeMs);
+  }
+
+  /**
+   * With only the runs that overlap these times. Each stands for the unlisted ones that follow it,
+   * since whatever took all of their records took its own too.
+   */
   ListedServer during(long fromMs, long untilMs) {
-    return new ListedServer(
-        id,
-        region,
-        seenAtMs,
-        runs.stream().filter(it -> it.fromMs() < untilMs && fromMs < it.untilMs()).toList());
+    List<Run> overlapping =
+        IntStream.range(0, runs.size())
+            .mapToObj(this::upToTheNext)
+            .filter(it -> it.fromMs() < untilMs && fromMs < it.untilMs())
+            .toList();
+    return new ListedServer(id, region, seenAtMs, overlapping, missedAtMs);
+  }
+
+  private Run upToTheNext(int at) {
+    Run run = runs.get(at);
+    return at + 1 < runs.size()
+        ? new Run(run.fromMs(), runs.get(at + 1).fromMs(), run.last())
+        : run;
   }
 }

@@ -30,7 +30,7 @@ final class ServerRegister {
   private final Map<String, Entry> entries = new TreeMap<>();
 
   /** A server's first run here stands for all that it had before it was listed. */
-  Done take(DirectoryCommand.Enlist report, long nowMs) {
+  Done take(DirectoryCommand.Enlist report, long nowMs, int level) {
     Entry known = entries.get(report.server());
     var runs = new ArrayList<Run>(known == null ? List.of() : known.server().runs());
     if (known == null) {
@@ -49,9 +49,22 @@ final class ServerRegister {
       }
       runs.add(new Run(report.startedMs(), Long.MAX_VALUE, report.last()));
     }
-    var server = new ListedServer(report.server(), report.region(), nowMs, List.copyOf(runs));
+    var server = new ListedServer(report.server(), report.region(), nowMs, List.copyOf(runs), 0);
     entries.put(server.id(), new Entry(server, report.startedMs()));
+    if (Feature.MISSED_SERVERS.isOnAt(level)) {
+      entries.replaceAll(
+          (_, it) ->
+              isNewlyMissed(it.server(), report.region(), nowMs)
+                  ? new Entry(it.server().missedAt(nowMs), it.startedMs())
+                  : it);
+    }
     return Done.DONE;
+  }
+
+  private static boolean isNewlyMissed(ListedServer server, String region, long nowMs) {
+    return server.missedAtMs() == 0
+        && server.region().equals(region)
+        && nowMs > server.seenAtMs() + 2 * ListedServer.PERIOD_MS;
   }
 
   DirectoryRequest.Servers during(long fromMs, long untilMs) {

@@ -92,7 +92,7 @@ public final class ServerList {
             .orElse(0L);
     var landmarks = new ArrayList<Landmark>();
     for (ListedServer server : servers) {
-      long silentFromMs = Math.min(nowMs, server.seenAtMs() + ListedServer.PERIOD_MS);
+      long silentFromMs = Math.min(nowMs, silentFromMs(server, core.mirror.level()));
       for (ListedServer.Run run : server.runs()) {
         long untilMs = run.untilMs() == Long.MAX_VALUE ? silentFromMs : run.untilMs();
         var period = new Gap(server.region(), run.fromMs(), untilMs);
@@ -101,6 +101,14 @@ public final class ServerList {
       }
     }
     return landmarks;
+  }
+
+  /** A server sends no report in a cut, though it writes. */
+  static long silentFromMs(ListedServer server, int level) {
+    if (!Feature.MISSED_SERVERS.isOnAt(level)) {
+      return server.seenAtMs() + ListedServer.PERIOD_MS;
+    }
+    return server.missedAtMs() == 0 ? Long.MAX_VALUE : server.missedAtMs();
   }
 
   /** Those of one run, from {@code oldestMs} on. Without its last record, any of it may be lost. */
