@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -85,7 +86,7 @@ record Outline(List<Notice> notices, List<Doubt> doubts) {
   private static <T> List<T> fewInTheirRegions(
       List<T> all, Function<T, @Nullable Device> deviceOf, Set<Doubt> doubts) {
     Function<T, String> regionOf =
-        it -> deviceOf.apply(it) instanceof Device device ? device.region() : "";
+        it -> Optional.ofNullable(deviceOf.apply(it)).map(Device::region).orElse("");
     var few = new ArrayList<T>();
     all.stream()
         .collect(groupingBy(regionOf, TreeMap::new, toList()))
