@@ -11,6 +11,8 @@ import static latchkey.simulation.world.Outcome.DEVICE_LOCKED;
 import static latchkey.simulation.world.Outcome.STALE;
 
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.Subject;
 import latchkey.simulation.Invariant;
@@ -18,6 +20,7 @@ import latchkey.simulation.Tally;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Box;
 import latchkey.simulation.world.History;
+import latchkey.simulation.world.LockHere;
 import latchkey.simulation.world.Login;
 import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
@@ -207,6 +210,21 @@ record Judge(
         ? revocations.mayLock(Subject.device(device.name()), index, byMs)
         : revocations.mayLock(Subject.principal(principal), index, byMs)
             || revocations.mayLock(Population.keyOf(principal).subject(), index, byMs);
+  }
+
+  /** The same for a sign-in. */
+  boolean mayBeLocked(Attempt<?> signIn, String principal, long index) {
+    return Stream.of(Subject.principal(principal), Population.keyOf(principal).subject())
+        .anyMatch(it -> revocations.mayLock(it, index, signIn.endedMs(), mayBind(signIn)));
+  }
+
+  /** Another region's local lock binds a sign-in only once it is saved, or by way of a drain. */
+  Predicate<LockHere> mayBind(Attempt<?> signIn) {
+    long newest = views(signIn).to();
+    return lock ->
+        lock.region == signIn.server().region()
+            || lock.isSettledUpTo(newest)
+            || homes().anyDrainBy(newest);
   }
 
   /** The true time at which a correct clock shows this. */

@@ -197,10 +197,11 @@ final class LocalLockCheck {
           switch (attempt.outcome()) {
             case REVOKED -> revocationOfAuthor(lock) != null || isBehindTheHorizon(lock);
             case UNKNOWN_SUBJECT ->
-                history.moves.stream()
-                    .filter(move -> move.change.firstSentMs() <= attempt.endedMs())
-                    .flatMap(move -> move.boxes.stream())
-                    .anyMatch(box -> box.names().contains(lock.subject.device()));
+                lock.subject.kind() == Subject.Kind.DEVICE
+                    && judge
+                        .inventory()
+                        .in(judge.views(attempt))
+                        .anyMatch(it -> !it.records().containsKey(lock.subject.device()));
             default -> false;
           };
       judge.hasCause(attempt, cause, lock);

@@ -239,7 +239,12 @@ final class Revocations {
 
   /** By a lock that had been sent by then, and was not released up to this index. */
   boolean mayLock(Subject subject, long index, long byMs) {
-    return mayLockLocally(subject, index, byMs)
+    return mayLock(subject, index, byMs, _ -> true);
+  }
+
+  /** The same, counting only those local locks. */
+  boolean mayLock(Subject subject, long index, long byMs, Predicate<LockHere> counts) {
+    return mayLockLocally(subject, index, byMs, counts)
         || passedTo(subject, index).anyMatch(it -> it.onTheHeir.sentMs <= byMs)
         || any(
             lock ->
@@ -251,8 +256,9 @@ final class Revocations {
   }
 
   /** By a local lock that had been sent by then, and was not settled up to this index. */
-  boolean mayLockLocally(Subject subject, long index, long byMs) {
+  boolean mayLockLocally(Subject subject, long index, long byMs, Predicate<LockHere> counts) {
     return localLocks.stream()
+        .filter(counts)
         .anyMatch(
             lock ->
                 lock.subject.equals(subject)

@@ -19,6 +19,7 @@ import latchkey.simulation.Tally;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Box;
 import latchkey.simulation.world.History;
+import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
 
 /** Sign-ins and mints: P3, P4, and what marks, locks and lifetimes mean for them. */
@@ -96,16 +97,11 @@ record SignInCheck(Judge judge, History history, Revocations revocations, Tally 
               code);
       case CODE_LOCKED -> {
         int limit = judge.world().settings().wrongCodeLimit();
-        long failed = rivals.stream().filter(it -> !it.attempt().outcome().isYes()).count();
-        judge.hasCause(attempt, failed >= limit, code);
+        judge.hasCause(attempt, mostWrongInARow(attempt, rivals) >= limit, code);
       }
       case STALE -> judge.ceiling(attempt, code);
       // A retry may repeat the refusal of an attempt that met a lock.
-      case LOCKED ->
-          judge.hasCause(
-              attempt,
-              judge.mayBeLocked(LOCKED, code.engineer(), null, 0, attempt.endedMs()),
-              code);
+      case LOCKED -> judge.hasCause(attempt, judge.mayBeLocked(attempt, code.engineer(), 0), code);
       default -> judge.hasCause(attempt, false, code);
     }
   }
@@ -123,7 +119,8 @@ record SignInCheck(Judge judge, History history, Revocations revocations, Tally 
                       && revocations.mayLockLocally(
                           Subject.principal(signIn.code().engineer()),
                           attempt.markIndex(),
-                          attempt.endedMs()))
+                          attempt.endedMs(),
+                          judge.mayBind(attempt)))
                   || forgotten
                   || rival.attempt().value().equals(attempt.value())
               : !attempt.outcome().isYes();
@@ -140,9 +137,7 @@ record SignInCheck(Judge judge, History history, Revocations revocations, Tally 
     }
     if (attempt.outcome() == LOCKED) {
       judge.hasCause(
-          attempt,
-          judge.mayBeLocked(LOCKED, principal, null, attempt.markIndex(), endedMs),
-          principal);
+          attempt, judge.mayBeLocked(attempt, principal, attempt.markIndex()), principal);
     } else if (attempt.outcome().isYes()) {
       SignIn issued = attempt.value().signIn();
       long lifetimeMs = judge.world().settings().signInLifetime().toMillis();
@@ -196,6 +191,25 @@ record SignInCheck(Judge judge, History history, Revocations revocations, Tally 
           };
       judge.hasCause(attempt, cause, subject);
     }
+  }
+
+  /** One that got no decision may have been counted at any later time. */
+  private long mostWrongInARow(Attempt<?> attempt, List<History.CodeSignIn> rivals) {
+    long resetMs =
+        rivals.stream()
+            .filter(it -> it.attempt().outcome().isYes())
+            .filter(it -> it.attempt().endedMs() < attempt.sentMs())
+            .mapToLong(it -> firstSentMs(it.code()))
+            .max()
+            .orElse(0);
+    return rivals.stream()
+        .filter(
+            it ->
+                !it.attempt().outcome().isDecided()
+                    || (it.attempt().outcome() == Outcome.BAD_CREDENTIALS
+                        && it.attempt().endedMs() >= resetMs
+                        && maySeemWrong(it)))
+        .count();
   }
 
   private boolean maySeemWrong(History.CodeSignIn signIn) {
