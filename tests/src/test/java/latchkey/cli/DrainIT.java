@@ -2,11 +2,14 @@ package latchkey.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import latchkey.config.LabFile;
+import latchkey.drill.history.History;
 import latchkey.lab.Lab;
 import latchkey.lab.LabOptions;
 import org.junit.jupiter.api.Test;
@@ -29,7 +32,7 @@ class DrainIT {
     assertThat(report.at("/explained_denials/ceiling").asLong(0)).isZero();
     assertThat(report.get("longest_gap_ms").asDouble()).isLessThan(2000);
     assertThat(report.at("/operations/mint/max_ms").asDouble()).isBetween(0.1, 2000.0);
-    assertThat(report.at("/operations/redeem/max_ms").asDouble()).isBetween(0.1, 2000.0);
+    assertThat(RedemptionWaits.longestMs(history())).isBetween(0.1, 2000.0);
   }
 
   @Test
@@ -73,12 +76,29 @@ class DrainIT {
     }
   }
 
+  private History history() throws IOException {
+    try (var files = Files.list(dir.resolve("lab/drill"))) {
+      return History.open(files.filter(it -> it.toString().endsWith(".history")).toList());
+    }
+  }
+
   private JsonNode drill(String workload, String setting) throws Exception {
     Path file = Path.of("src/test/resources/workloads", workload).toAbsolutePath();
     Path out = dir.resolve("report.json");
     Launcher.Result result =
         Launcher.run(
-            dir, "drill", file, "--brief", "--wan-rtt", "80ms", "--set", setting, "--report", out);
+            dir,
+            "drill",
+            file,
+            "--brief",
+            "--wan-rtt",
+            "80ms",
+            "--set",
+            setting,
+            "--report",
+            out,
+            "--dir",
+            dir.resolve("lab"));
     assertThat(result.status()).as(result.output()).isZero();
     JsonNode report = JsonMapper.shared().readTree(out);
     for (String promise : List.of("P1", "P2", "P6")) {
