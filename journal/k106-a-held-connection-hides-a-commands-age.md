@@ -25,7 +25,8 @@ The first two are from what we know of Linux, and were not tried.
 
 **Fix.** One constant fewer: such a command has the same 0.1 s as any whose device is about to give up.
 
-**Tests.** `ConnectionTest.norAfterALongerPauseWhenItMayBeJustUnderThreeSecondsOld` was expected to fail, and passes. `faults/revocation-held-connection-hides-a-commands-age.py` shows it on a lab.
+**Tests.** `ConnectionTest.norAfterALongerPauseWhenItMayBeJustUnderThreeSecondsOld` was expected to fail, and passes. `faults/revocation-held-connection-hides-a-commands-age.py` shows it on a lab, where three denials of three came after 3.21 s, and now come in time.
 
 **Cost.** A good command in that place is denied if its server needs over 0.1 s, as it does for an uncached line in a far region.
-So `faults/denial-held-connection-misdates-a-good-command.py` now uses the server's own shard, and the drill's checker [excuses](../docs/excuses.md) that denial. The checker knows which devices keep a connection, but not whether a second packet came, so it is wider than the argument.
+With its own shard, on a machine with no idle CPU, one command in four was.
+So `faults/denial-held-connection-misdates-a-good-command.py` now uses the server's own shard, and fails only on a denial within 0.1 s. The drill's checker [excuses](../docs/excuses.md) that denial. The checker knows which devices keep a connection, but not whether a second packet came, so it is wider than the argument.

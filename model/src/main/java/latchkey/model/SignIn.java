@@ -30,6 +30,10 @@ public record SignIn(
     this(principal, serial, keySerial, epoch, expiresAtMs, 0);
   }
 
+  public SignIn salted(long with) {
+    return new SignIn(principal, serial, keySerial, epoch, expiresAtMs, with);
+  }
+
   /** The serial of an engineer's sign-in, which shows the password that it was made with. */
   public static long serialFor(Enrolment enrolment, long random) {
     return (random & ~ENROLMENT_BITS) | (enrolment.version() & ENROLMENT_BITS);

@@ -1,5 +1,6 @@
 package latchkey.server;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.function.Supplier;
 import latchkey.directory.CodeSteps;
 import latchkey.directory.Majority;
 import latchkey.directory.Proposal;
+import latchkey.feed.Eras;
 import latchkey.feed.Knowledge;
 import latchkey.feed.View;
 import latchkey.model.Account;
@@ -249,7 +251,28 @@ public final class SignIns {
     var spend =
         new Proposal.SpendCode(
             name, enrolment.version(), attempt, matches, terms, Totp.fingerprint(secret));
-    return Refused.ifUndecided(core.directory.propose(spend, SignIn.class), Refusal.NO_MAJORITY);
+    return fromTheDirectory(spend);
+  }
+
+  /** Call it on the loop. */
+  CompletableFuture<SignIn> fromTheDirectory(Proposal spend) {
+    return Refused.ifUndecided(core.directory.propose(spend, SignIn.class), Refusal.NO_MAJORITY)
+        .thenCompose(this::withItsSalt);
+  }
+
+  /** A reply at a level below 6 has no place for it, though the directory may be at 6 already. */
+  private CompletableFuture<SignIn> withItsSalt(SignIn signIn) {
+    long epoch = signIn.epoch();
+    if (signIn.salt() != 0 || Eras.of(epoch) == 0) {
+      return completedFuture(signIn);
+    }
+    return core.progress
+        .await(() -> core.mirror.index() >= epoch, Core.HOLD_MS)
+        .thenApply(
+            _ ->
+                Eras.of(epoch) == Eras.of(core.mirror.index())
+                    ? signIn.salted(core.view().saltAt(epoch))
+                    : signIn);
   }
 
   CompletableFuture<SignedIn> issued(CompletableFuture<SignIn> result, String... fields) {

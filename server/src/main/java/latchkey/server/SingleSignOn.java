@@ -155,8 +155,7 @@ public final class SingleSignOn {
                       attempt,
                       SignIn.serialFor(proof.identity(), core.around.random().nextLong()),
                       core.settings.signInLifetime().toMillis());
-              return Refused.ifUndecided(
-                  core.directory.propose(spend, SignIn.class), Refusal.NO_MAJORITY);
+              return signIns.fromTheDirectory(spend);
             },
             core.loop);
   }

@@ -14,6 +14,7 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
@@ -23,10 +24,13 @@ import latchkey.feed.Eras;
 import latchkey.feed.View;
 import latchkey.model.Settings;
 import latchkey.model.Subject;
+import latchkey.server.SignIns.SignedIn;
 import latchkey.simulation.machine.Scheduler;
+import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
+import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Recovery;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
@@ -142,6 +146,28 @@ class OneEraTwiceTest {
     world.runFor(ofSeconds(1));
 
     assertThat(west.open(west.connect(signedIn, SWITCH)).run("show version")).isEqualTo(PERMITTED);
+  }
+
+  /** The directory has committed the upgrade, and the servers have yet to hear of it. */
+  @ParameterizedTest
+  @CsvSource({"1, 4", "1, 5", "2, 5"})
+  void norOneThatIsIssuedMeanwhile(long seed, int from) {
+    beginAt(from, seed);
+    loseAll(Region.ALL, Way.RESTORE);
+    world.runFor(ofSeconds(90)); // A restore spends the present codes.
+    var signIns = new ArrayList<Attempt<SignedIn>>();
+
+    var upgrade = world.region(EAST).server().upgrade();
+    for (String engineer : Population.ENGINEERS) {
+      signIns.add(world.history().signIn(world.region(WEST).server(), world.code(engineer, 0)));
+      world.runFor(ofMillis(60));
+    }
+    upgrade.awaitYes();
+    world.runFor(ofSeconds(2));
+
+    assertThat(signIns)
+        .map(it -> viewIn(WEST).whyDead(it.awaitYes().signIn(), 0))
+        .containsOnlyNulls();
   }
 
   @ParameterizedTest
