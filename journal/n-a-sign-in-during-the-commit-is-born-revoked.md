@@ -10,4 +10,4 @@ Giving such a sign-in the index before the commit would need no wait. But a mark
 
 **Test.** `OneEraTwiceTest.norOneThatIsIssuedMeanwhile` fails without it, from level 4 and from level 5.
 
-**Cost.** Below level 6, an engineer of a restored cluster waits up to a round trip longer. A server that is still behind after 1.75 s gives the sign-in as it is.
+**Cost.** Below level 6, an engineer of a restored cluster waits up to a round trip longer. A server that is still behind after 1.5 s gives the sign-in as it is.
