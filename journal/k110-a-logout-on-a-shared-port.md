@@ -67,3 +67,7 @@ The first fix ended older logins only for users with a logout, so an expired or 
 Now every login under a standing name ends when its IOS record takes an address that another record had within the horizon. A record that returns to its own address, and never had another's, keeps its shells.
 
 That denies a good shell whose box really moved. To spare it, the shard would have to know that the other record has no ended shell on that port. Another shard may have that line, and a closed line is dropped within a minute. We did not build that, so this is a choice of the denial. Test: `LoginRightsTest.aSwapOfAddressesRevivesNoShellThatHasEnded`.
+
+## Fourth pass
+
+[A prompt now proves the port](n-a-prompt-proves-a-port.md), and [the former record is asked](n-a-used-address-ends-good-shells.md) before a moved box loses a shell.

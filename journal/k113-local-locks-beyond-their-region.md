@@ -21,4 +21,4 @@ To begin no step under a lock would not do, since devices have already left. The
 **Second pass.** A stand-in's unspent token still opened a login under the home's held lock. No Disconnect-Request went to a stand-in's shell, or to one whose box had since moved into the lock's region. The shards that keep those logins never hear of the lock.
 
 A server now reads the home's list before it redeems another region's token, and waits up to 0.5 s for it the first time. From level 6, a region's sender of disconnects watches the other two regions' lists and sends them with its query, so the shard lists those shells as revoked. To send the locks to every shard instead would have bound the other regions' own devices.
-`latchkey logins` still shows such a shell as live until it is disconnected. Tests: `DistantLocksTest`, and `faults/revocation-held-local-lock-misses-a-moved-box.py`.
+Listings [followed later](n-two-false-rows-and-a-blamed-server.md). Tests: `DistantLocksTest`, and `faults/revocation-held-local-lock-misses-a-moved-box.py`.

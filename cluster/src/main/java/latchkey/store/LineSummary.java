@@ -16,7 +16,8 @@ import latchkey.wire.Since;
  * @param offered it has no login, but a stand-in has lately offered its name
  * @param known the marks up to this index were too, by their notices; or 0
  * @param login the token of a live login, whose revocation would end the line
- * @param counted the serial of its newest token, if the shard must hear of each exec; or 0
+ * @param counted the serial of its newest token, if the shard must hear of its prompt or of each
+ *     exec; or 0
  * @param from where its live logins came from, if its shells may name any address
  */
 public record LineSummary(
@@ -35,5 +36,18 @@ public record LineSummary(
 
   LineSummary knowing(long index) {
     return new LineSummary(refusal, markIndex, liveForMs, offered, index, login, counted, from);
+  }
+
+  /** Whether it has a live login, and is barred only since another record may have its port. */
+  public boolean isBarredUnlessAlone() {
+    return refusal.isPresent() && login.isPresent();
+  }
+
+  /** Once no other record is found to have had a login on its port. */
+  public LineSummary alone() {
+    return isBarredUnlessAlone()
+        ? new LineSummary(
+            Optional.empty(), markIndex, liveForMs, offered, known, login, counted, from)
+        : this;
   }
 }

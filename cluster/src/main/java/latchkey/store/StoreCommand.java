@@ -43,6 +43,7 @@ public sealed interface StoreCommand {
         case End end -> end.stop().line().device();
         case Exec exec -> exec.line().device();
         case Vacate vacate -> vacate.line().device();
+        case InspectPort inspect -> inspect.device();
       };
     }
   }
@@ -166,6 +167,7 @@ public sealed interface StoreCommand {
    * @param rememberedShells the sender's setting
    * @param remoteAddress the user's, as the device gave it
    * @param ageMs the login began on its device at least this long ago
+   * @param prompted its device was asked for the password then
    */
   record Sender(
       Prefix address,
@@ -173,14 +175,15 @@ public sealed interface StoreCommand {
       Bytes attributes,
       int rememberedShells,
       @Since(5) String remoteAddress,
-      @Since(6) long ageMs) {
+      @Since(6) long ageMs,
+      @Since(6) boolean prompted) {
     public Sender(
         Prefix address,
         Digest request,
         Bytes attributes,
         int rememberedShells,
         String remoteAddress) {
-      this(address, request, attributes, rememberedShells, remoteAddress, 0);
+      this(address, request, attributes, rememberedShells, remoteAddress, 0, false);
     }
   }
 
@@ -370,4 +373,11 @@ public sealed interface StoreCommand {
   /** The receiver has all of the drain's step that began at this index. Gives {@link Done}. */
   @Since(6)
   record Release(long beganAt) implements StoreCommand {}
+
+  /**
+   * Gives a {@link LineSummary} of the port under a record whose address its own has taken: {@code
+   * no_login} if no shell of that record can be there, and otherwise {@code barred}.
+   */
+  @Since(6)
+  record InspectPort(Line port, String device) implements FromServer {}
 }

@@ -4,6 +4,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -21,6 +22,7 @@ import latchkey.model.LocalLock;
 import latchkey.model.LocalLocks;
 import latchkey.model.Place;
 import latchkey.model.Refusal;
+import latchkey.store.logins.FormerLines;
 import latchkey.store.shells.Inheritance;
 import latchkey.store.shells.Loss;
 import latchkey.store.tables.Holdings;
@@ -203,6 +205,7 @@ final class StoreState implements StateMachine<StoreCommand> {
       case StoreCommand.SenderLost(Loss loss) -> done(() -> transfers.allowFor(loss, nowMs));
 
       case StoreCommand.NoteClose _ -> done(() -> closedAtMs = Math.max(nowMs, closedAtMs + 1));
+      case StoreCommand.InspectPort inspect -> inspect(inspect);
       case StoreCommand.Settle settle -> deposits.settle(settle, nowMs);
       case StoreCommand.FromServer _, StoreCommand.Inherit _, StoreCommand.Account _ ->
           lines.apply(command, tokens.newestMint(), nowMs);
@@ -243,6 +246,20 @@ final class StoreState implements StateMachine<StoreCommand> {
           throw Home.outdated();
       default -> {}
     }
+  }
+
+  /** The shard must be sure that it has every line which that record had. */
+  private LineSummary inspect(StoreCommand.InspectPort asked) {
+    boolean unused =
+        mirror.view().drains().all().isEmpty()
+            && outages.doubt().isEmpty()
+            && !(lines instanceof UpgradingLines upgrading && upgrading.isCarrying())
+            && lines instanceof NamedLines named
+            && named.terms().loss().block() == 0
+            && !new FormerLines(named.book, named.book.judge(nowMs))
+                .mayHaveAShellOn(asked.port(), asked.device(), home.deviceOf(asked.port()) != null);
+    return new LineSummary(
+        Optional.of(unused ? Refusal.NO_LOGIN : Refusal.BARRED), mirror.index(), 0);
   }
 
   private Issued mint(StoreCommand.Mint mint) {

@@ -426,7 +426,8 @@ final class Tokens {
                 nowMs,
                 redeem.loginLifetimeMs(),
                 unspentOnDevices.of(holderAndDevice(token)) > 0,
-                nowMs - redeem.sender().map(Sender::ageMs).orElse(0L)),
+                nowMs - redeem.sender().map(Sender::ageMs).orElse(0L),
+                redeem.sender().filter(Sender::prompted).isPresent()),
             redeem.sender().map(Sender::rememberedShells).orElse(0));
     return receipt.redemption(false, Optional.of(lines.get().summary(line, nowMs)));
   }

@@ -40,6 +40,10 @@ final class UpgradingLines extends NamedLines {
     carrySome(nowMs);
   }
 
+  boolean isCarrying() {
+    return counted != null;
+  }
+
   void carrySome(long nowMs) {
     carry(Math.clamp((nowMs - carriedAtMs) * LINES_PER_MS, 0, MOST_LINES_AT_ONCE), nowMs);
   }

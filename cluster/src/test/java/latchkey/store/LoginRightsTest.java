@@ -9,12 +9,14 @@ import static latchkey.store.logins.SessionRecord.Kind.DENIED;
 import static latchkey.store.logins.SessionRecord.Kind.EXEC;
 import static latchkey.store.logins.SessionRecord.Kind.START;
 import static latchkey.store.logins.SessionRecord.Kind.STOP;
+import static latchkey.store.logins.SessionRecord.Kind.TIMELY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import latchkey.model.Device;
@@ -399,8 +401,22 @@ class LoginRightsTest {
     Device heir = shard.put("other", "192.0.2.2", Platform.IOS);
 
     assertThat(ended.movedTo(heir).command()).contains(BARRED);
+    assertThat(isUnusedUnder("router", ended.line)).isFalse();
     assertThat(bobs.movedTo(moved).command()).as("nobody had that address").isEmpty();
     assertThat(shard.logIn("alice", heir).command()).isEmpty();
+  }
+
+  @Test
+  void norDoesALoginOnTheSamePortOfTheFormerRecordsNewBoxHideThatShell() {
+    Session ended = shard.logIn("alice", router);
+    Device moved = shard.put("router", "192.0.2.9", Platform.IOS);
+    shard.logIn("alice", moved).start().stop();
+    shard.runFor(3 * LIFETIME_MS);
+    Line port = ended.line.onDevice("other");
+
+    assertThat(isUnusedUnder("router", port)).isFalse();
+    shard.closeNamesOf(Subject.device("router"));
+    assertThat(isUnusedUnder("router", port)).isTrue();
   }
 
   @Test
@@ -429,14 +445,37 @@ class LoginRightsTest {
     assertThat(shard.logInPlainly("alice", nexus).command()).isEmpty();
   }
 
+  @Test
+  void soDoesOneOnLinuxThatFirstAsksLongAfterItsLoginHasExpired() {
+    Session stolen = shard.logIn("alice", host);
+    shard.revoke(stolen.token());
+    shard.closeNamesOf(Subject.principal("alice"));
+    shard.runFor(3 * LIFETIME_MS);
+    assertThat(shard.mint("alice", host).given).isZero();
+
+    stolen.account(DENIED, "");
+
+    assertThat(shard.logIn("alice", host).command()).isEmpty();
+    assertThat(stolen.command()).contains(REVOKED);
+    assertThat(shard.mint("alice", host).redeem(stolen.line).refusal()).contains(BARRED);
+    shard.close();
+    assertThat(shard.mint("alice", host).given).isZero();
+  }
+
   /** A command of either shell is the same request. */
   @KnownIssue
-  @Test
-  void aLoggedOutShellEndsBesideALiveLoginUnderItsStandingName() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEndedShellEndsBesideALiveLoginUnderItsStandingName(boolean expires) {
     Session ended = shard.logIn("alice", host).start();
+    shard.runFor(LIFETIME_MS / 2);
     shard.logIn("alice", host).start();
 
-    shard.logOut(ended.signIn);
+    if (expires) {
+      shard.runFor(LIFETIME_MS / 2);
+    } else {
+      shard.logOut(ended.signIn);
+    }
 
     assertThat(ended.command()).isPresent();
   }
@@ -533,7 +572,43 @@ class LoginRightsTest {
     assertThat(shard.state.lines().summary(alone.line, shard.nowMs).counted()).isZero();
   }
 
-  /** One exec for two logins is also what a late copy looks like. */
+  @ParameterizedTest
+  @CsvSource({"0, true, true", "0, false, false", "4000, true, false"})
+  void aLoginThatAnswersAPromptFromAfterTheLastOneTakesThePortAndNoExecDoes(
+      long promptedMsAgo, boolean timely, boolean takes) {
+    Session second = shard.mint("alice", router);
+    Session first = shard.mint("alice", router);
+    first.prompted = true;
+    first.redeem(first.line);
+    first.account(EXEC, Long.toString(first.serial));
+    shard.runFor(3000);
+    second.prompted = true;
+    second.ageMs = promptedMsAgo;
+    second.redeem(first.line);
+    second.account(timely ? TIMELY : EXEC, Long.toString(second.serial));
+    shard.restart();
+
+    shard.logOut(first.signIn);
+
+    assertThat(second.command().isEmpty()).isEqualTo(takes);
+  }
+
+  /** With no prompts, two runs in turn send the same requests. */
+  @KnownIssue
+  @Test
+  void aLateLoginWithNoPromptAndAResentExecSpareNoLoggedOutShell() {
+    Session late = shard.mint("alice", router);
+    Session shell = shard.logIn("alice", router);
+    shell.account(EXEC, Long.toString(shell.serial));
+    late.redeem(shell.line);
+    shell.account(EXEC, Long.toString(late.serial));
+
+    shard.logOut(shell.signIn);
+
+    assertThat(shell.command()).isPresent();
+  }
+
+  /** With no prompts, one exec for two logins is also what a late copy looks like. */
   @KnownIssue
   @Test
   void aLogoutSparesTheNextRunThoughItsOwnExecWasNeverCounted() {
@@ -545,5 +620,10 @@ class LoginRightsTest {
     shard.logOut(first.signIn);
 
     assertThat(second.command()).isEmpty();
+  }
+
+  private boolean isUnusedUnder(String device, Line port) {
+    var summary = (LineSummary) shard.state.apply(new StoreCommand.InspectPort(port, device));
+    return summary.refusal().equals(Optional.of(NO_LOGIN));
   }
 }

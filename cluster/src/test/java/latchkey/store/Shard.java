@@ -62,6 +62,7 @@ final class Shard {
     String task;
     String origin = "";
     long ageMs;
+    boolean prompted;
 
     private Session(SignIn signIn, Device device) {
       this.signIn = signIn;
@@ -94,7 +95,7 @@ final class Shard {
       var attributes = new Bytes(new byte[line.isOverRadius() ? 1 : 0]);
       var sender =
           new StoreCommand.Sender(
-              address(), Digest.of("request " + serial), attributes, budget, "", ageMs);
+              address(), Digest.of("request " + serial), attributes, budget, "", ageMs, prompted);
       var answer =
           (Redemption)
               state.apply(

@@ -49,8 +49,13 @@ public final class NameRules {
    */
   public LoginName standingName(String principal, String device) {
     return isPlainRetired(principal, device) || hasAnUpstream(device)
-        ? tagged(principal, retaggedAt(principal, device))
+        ? taggedStandingName(principal, device)
         : new LoginName(principal, 0);
+  }
+
+  /** It works beside the plain name too. */
+  public LoginName taggedStandingName(String principal, String device) {
+    return tagged(principal, retaggedAt(principal, device));
   }
 
   /** The name that a mint offers on such a device, unless its shard knows better. */
@@ -94,20 +99,14 @@ public final class NameRules {
   }
 
   /**
-   * Whether a close has brought the line's plain name back, and each request on the line is an open
-   * shell's. A revoked one that the admin has missed would run under the line's next login.
+   * Whether a close has brought the line's plain name back. A revoked shell that the admin has
+   * missed would run under the line's next login.
    */
   public boolean isBackAfterAClose(Line line) {
-    if (line.kind() != LineKind.SHARED
-        || line.number() != 0
-        || plainRetiredAt(line.user(), line.device()) == 0
-        || !Feature.FINAL_ENDINGS.isOnAt(view.level())) {
-      return false;
-    }
-    Device device = view.estate().devices().get(line.device());
-    return device != null
-        && !device.platform().checksAreAdvice()
-        && !device.platform().looksUpBeforeLogin()
+    return line.kind() == LineKind.SHARED
+        && line.number() == 0
+        && plainRetiredAt(line.user(), line.device()) != 0
+        && Feature.FINAL_ENDINGS.isOnAt(view.level())
         && isStanding(line.loginName(), line.device());
   }
 
@@ -217,7 +216,7 @@ public final class NameRules {
     if (LoginName.isSignInTag(line.number())) {
       return signInNameRetiredAt(token) > redeemedAt;
     }
-    if (mayBeOnAnothersPort(token, line)) {
+    if (line.number() != 0 && mayBeOnAnothersPort(token, line)) {
       return true;
     }
     if (LoginName.isTag(line.number())) {
@@ -267,9 +266,10 @@ public final class NameRules {
 
   /**
    * Since the mint, the record has taken an address from another. If the box stayed there, this
-   * line's port may hold a shell that has ended.
+   * line's port may hold a shell that has ended. Under the plain name that ends no login, since the
+   * other record's shard can say.
    */
-  private boolean mayBeOnAnothersPort(Minted token, Line line) {
+  public boolean mayBeOnAnothersPort(Minted token, Line line) {
     Lineages lineages = view.estate().lineages();
     Tenure tenure =
         line.kind() == LineKind.OWN_PORT

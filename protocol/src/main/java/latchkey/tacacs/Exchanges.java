@@ -189,7 +189,7 @@ final class Exchanges {
         relayed == null || relayed.objection == null
             ? next
             : new Dialogue.Refused(caller, relayed.objection.reason());
-    long promptedMsAgo = transport.monotonicMs() + PROMPT_MS - prompt.expiresMs();
+    long promptedMsAgo = Math.max(1, transport.monotonicMs() + PROMPT_MS - prompt.expiresMs());
     await(header, key, started(() -> proceed(header, key, ours, client.under(key), promptedMsAgo)));
     return false;
   }

@@ -33,6 +33,10 @@ public record Asker(
    */
   public record Exchange(int id, long promptedMsAgo) {
     static final Exchange UNKNOWN = new Exchange(0, 0);
+
+    boolean wasPrompted() {
+      return promptedMsAgo > 0;
+    }
   }
 
   private static final int LEADING_FIELDS = 12;

@@ -288,14 +288,21 @@ public final class Authorizer {
         .whileUnchanged(
             asker,
             () ->
-                command == null
-                    ? portExecs.counting(asker, id, startMs, () -> readForAnExec(asker))
-                    : read(asker))
+                (command == null
+                        ? portExecs.counting(asker, id, startMs, () -> readForAnExec(asker))
+                        : read(asker))
+                    .thenCompose(it -> following(asker, it, startMs)))
         .thenApply(
             summary ->
                 summary.refusal().isEmpty() && !naming.hasARecord(asker)
                     ? new Authorization.Deny(Refusal.UNKNOWN_SUBJECT)
                     : byLine(summary, rightsOn(asker, summary), command));
+  }
+
+  /** For a request of an open shell's, which a look-up is not. */
+  private CompletableFuture<LineSummary> following(Asker asker, LineSummary read, long startMs) {
+    readsOf(asker).reportIfMissed(asker.line(), read);
+    return new FormerPorts(core, asker).settle(read, startMs + Core.HOLD_MS, () -> read(asker));
   }
 
   private Authorization denial(Asker asker, Refusal reason) {

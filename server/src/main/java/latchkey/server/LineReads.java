@@ -179,7 +179,6 @@ final class LineReads {
   /** Returns the reads that got no summary, and that somebody still waits for. */
   private List<Read> answer(List<Read> batch, LiveLines lines) {
     var unanswered = new ArrayList<Read>();
-    var missed = new ArrayList<SessionRecord>();
     for (int i = 0; i < batch.size(); i++) {
       Read read = batch.get(i);
       Optional<LineSummary> summary = lines.summaries().get(i);
@@ -188,21 +187,21 @@ final class LineReads {
           () -> cache.forget(read.line()));
       if (read.answer() != null && !read.answer().isDone()) {
         summary.ifPresentOrElse(read.answer()::complete, () -> unanswered.add(read));
-        if (summary.filter(it -> isOfAMissedShell(read.line(), it)).isPresent()) {
-          missed.add(new SessionRecord(SessionRecord.Kind.DENIED, read.line(), "", 0, 0));
-        }
       }
-    }
-    if (!missed.isEmpty()) {
-      var _ = shard.account(core.mirror.index(), new StoreCommand.Account(missed), Core.HOLD_MS);
     }
     return unanswered;
   }
 
-  /** Whether a revoked shell has asked, though an admin has vouched that none is left. */
-  private boolean isOfAMissedShell(Line line, LineSummary summary) {
-    return summary.refusal().filter(it -> it == Refusal.REVOKED || it == Refusal.BARRED).isPresent()
-        && core.view().names().isBackAfterAClose(line);
+  /**
+   * Tells the shard if a revoked shell has asked, though an admin has vouched that none is left.
+   */
+  void reportIfMissed(Line line, LineSummary summary) {
+    if (summary.refusal().filter(it -> it == Refusal.REVOKED || it == Refusal.BARRED).isPresent()
+        && core.view().names().isBackAfterAClose(line)) {
+      var denied = new SessionRecord(SessionRecord.Kind.DENIED, line, "", 0, 0);
+      var batch = new StoreCommand.Account(List.of(denied));
+      var _ = core.loop.call(() -> shard.account(core.mirror.index(), batch, Core.HOLD_MS));
+    }
   }
 
   private static void fail(List<Read> batch, Throwable failure) {

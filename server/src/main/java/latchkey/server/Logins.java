@@ -93,7 +93,11 @@ public final class Logins {
                 core.audit.note("redeem", fields(asker, Refused.reasonOf(failure).code(), attempt));
               }
             })
-        .thenCompose(redemption -> audited(asker, token, redemption, startMs));
+        .thenCompose(
+            redemption ->
+                audited(asker, token, redemption, startMs)
+                    .thenCombine(
+                        PortExecs.vouchFor(core, asker, redemption, startMs), (it, _) -> it));
   }
 
   private CompletableFuture<Redemption> redeem(
@@ -146,7 +150,8 @@ public final class Logins {
         new Bytes(attributes.to(asker, core.foresight.estate())),
         core.settings.rememberedShells(),
         asker.remoteAddress(),
-        asker.exchange().promptedMsAgo() + core.loop.monotonicMs() - startMs);
+        asker.exchange().promptedMsAgo() + core.loop.monotonicMs() - startMs,
+        asker.exchange().wasPrompted());
   }
 
   /**

@@ -10,19 +10,40 @@ import latchkey.model.Refusal;
 import latchkey.runtime.Pauses;
 import latchkey.store.Accounted;
 import latchkey.store.LineSummary;
+import latchkey.store.Redemption;
 import latchkey.store.StoreCommand;
 import latchkey.store.logins.SessionRecord;
 
 /**
- * Tells a shard of an exec on a port that two logins may have to share. A late copy of a login
- * brings no exec, so as many execs as logins show that the newest has the port.
+ * Tells a shard what shows that the newest of the logins which share a port is no late copy of a
+ * request. A device that answers a prompt has the port just then. Where it sends the password
+ * unasked, only its execs tell: a late copy brings none.
  */
 record PortExecs(Core core, Pauses pauses) {
   /** The longest that a count may hold a shell up. Three round trips between far regions. */
   static final long PATIENCE_MS = 1200;
 
-  /** No device sends an exec again sooner than this. */
+  /** No device gives a request up, or sends it again, sooner than this. */
   private static final long SHORTEST_TIME_OUT_MS = 1000;
+
+  /** A round trip between far regions, and a commit. */
+  private static final long VOUCHING_MS = 600;
+
+  /**
+   * Says that a login which answered a prompt did not wait on its way to the shard, which cannot
+   * see that. It never fails: the login then needs its device's records.
+   */
+  static CompletableFuture<?> vouchFor(
+      Core core, Asker asker, Redemption redemption, long startMs) {
+    long newest = redemption.line().map(LineSummary::counted).orElse(0L);
+    if (newest == 0
+        || !asker.exchange().wasPrompted()
+        || core.loop.monotonicMs() - startMs >= SHORTEST_TIME_OUT_MS) {
+      return completedFuture(null);
+    }
+    var sent = core.loop.call(() -> send(core, SessionRecord.Kind.TIMELY, asker, 0, newest));
+    return core.failingAfter(VOUCHING_MS, Refusal.NO_STORE, sent).handle((_, _) -> redemption);
+  }
 
   /**
    * Reads the line for an exec, which can be of no later login than that read shows. One that
@@ -56,6 +77,8 @@ record PortExecs(Core core, Pauses pauses) {
             .call(
                 () ->
                     send(
+                        core,
+                        SessionRecord.Kind.EXEC,
                         asker,
                         asker.exchange().id() != 0 ? asker.exchange().id() : id.get(),
                         read.counted()))
@@ -63,10 +86,11 @@ record PortExecs(Core core, Pauses pauses) {
     return core.failingAfter(leftMs, Refusal.NO_STORE, counted).exceptionally(_ -> read);
   }
 
-  private CompletableFuture<Accounted> send(Asker asker, long id, long newest) {
+  private static CompletableFuture<Accounted> send(
+      Core core, SessionRecord.Kind kind, Asker asker, long id, long newest) {
     Line line = asker.line();
-    var exec = new SessionRecord(SessionRecord.Kind.EXEC, line, Long.toString(newest), id, 0);
+    var record = new SessionRecord(kind, line, Long.toString(newest), id, 0);
     return core.shard(core.around.layout().holderOf(asker.device(), line))
-        .account(core.mirror.index(), new StoreCommand.Account(List.of(exec)), Core.HOLD_MS);
+        .account(core.mirror.index(), new StoreCommand.Account(List.of(record)), Core.HOLD_MS);
   }
 }

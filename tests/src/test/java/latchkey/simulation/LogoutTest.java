@@ -1,5 +1,6 @@
 package latchkey.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.ACCEPTED;
@@ -186,6 +187,26 @@ class LogoutTest {
 
       assertThat(second.logOut()).isEqualTo(SAVED);
       assertThat(shells.getLast().run("show version")).isEqualTo(NO_LOGIN);
+    }
+  }
+
+  @InWorlds
+  void soItDoesWithNoExecOfTheFirstRunsIfTheBoxAnswersPrompts(long seed) {
+    var world = World.threeRegions(seed);
+    var west = world.region(WEST);
+    for (Region region : Region.ALL) {
+      var first = new Holder(west.server(), west.signIn(BACKUP));
+      var hungUp = west.connect(first.signedIn(), ROUTER, "tty" + region.label());
+      var next = west.connect(west.signIn(BACKUP), ROUTER, "tty" + region.label());
+      for (var shell : List.of(hungUp, next)) {
+        shell.login().redeemOnAPromptAt(world.region(region).server()).awaitYes();
+        world.runFor(ofMillis(10));
+      }
+      assertThat(next.exec()).isEqualTo(PERMITTED);
+
+      assertThat(first.logOut()).isEqualTo(SAVED);
+
+      assertThat(next.run("show version")).isEqualTo(PERMITTED);
     }
   }
 

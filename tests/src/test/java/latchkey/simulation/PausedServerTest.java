@@ -24,6 +24,8 @@ import latchkey.simulation.world.Listing;
 import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
 
 /** P11: a pause costs the requests that a server had read only time. */
 class PausedServerTest {
@@ -178,6 +180,26 @@ class PausedServerTest {
     Shell later = other.open(other.connect(other.signIn(MONITOR), ROUTER, "tty9"));
 
     woken.server().process().pause();
+    world.runFor(ofSeconds(2));
+    woken.server().process().resume();
+
+    assertThat(woken.run(later, "show version")).isEqualTo(PERMITTED);
+  }
+
+  /** Until the shard answers, it looks like the revoked shell's, with a second stop to come. */
+  @KnownIssue
+  @Test
+  void soHasAnotherRegionsShard() {
+    var world = World.threeRegions(1);
+    Client woken = world.region(EAST);
+    Client home = world.region(WEST);
+    Shell revoked = home.open(home.connect(home.signIn(MONITOR), ROUTER, "tty9"));
+    assertThat(home.revoke(MONITOR)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    assertThat(woken.run(revoked, "show version")).isEqualTo(REVOKED);
+
+    woken.server().process().pause();
+    Shell later = home.open(home.connect(home.signIn(MONITOR), ROUTER, "tty9"));
     world.runFor(ofSeconds(2));
     woken.server().process().resume();
 

@@ -56,6 +56,18 @@ final class Accounting {
     return log.with(rows, log.sessions().hearing(exec));
   }
 
+  static LineLog proven(LineLog log, String token) {
+    return log.with(
+        log.rows().stream()
+            .map(
+                it ->
+                    it.hasTheToken(token) && it.exec() == Row.Exec.PROMPTED
+                        ? it.withExec(Row.Exec.PROVEN)
+                        : it)
+            .toList(),
+        log.sessions());
+  }
+
   static LineLog answered(LineLog log, String token) {
     return log.with(
         log.rows().stream()

@@ -25,7 +25,8 @@ public record Judge(View view, long nowMs, Doubts doubts, boolean lostTheUpgrade
   /**
    * Whether commands may run on a line: if there is no refusal, until then, under that login.
    *
-   * @param counted the serial of its newest token if its execs are counted, or else 0
+   * @param counted the serial of its newest token if it has yet to show its claim to its port, or
+   *     else 0
    * @param from where its live logins came from, if its shells may name any address
    */
   public record Verdict(
@@ -39,6 +40,22 @@ public record Judge(View view, long nowMs, Doubts doubts, boolean lostTheUpgrade
     public Verdict(Refusal refusal, long untilMs) {
       this(refusal, untilMs, Optional.empty(), 0, List.of());
     }
+  }
+
+  /**
+   * As {@link #verdict}, but a port that may be another record's is barred. That verdict keeps its
+   * login, so that a server knows to ask the other record's shard.
+   */
+  Verdict verdictOnAnyBox(LineLog log) {
+    Verdict own = verdict(log);
+    Line line = log.line();
+    return own.refusal() == null
+            && line.kind() == LineKind.OWN_PORT
+            && log.rows().stream()
+                .anyMatch(
+                    it -> it.isNamed() && view.names().mayBeOnAnothersPort(it.tokenOn(line), line))
+        ? new Verdict(Refusal.BARRED, own.untilMs(), own.login(), own.counted(), own.from())
+        : own;
   }
 
   /** Any live login lets a line run, but a dead one denies all that share its own port. */
@@ -78,9 +95,10 @@ public record Judge(View view, long nowMs, Doubts doubts, boolean lostTheUpgrade
   }
 
   private static long countedOn(LineLog log) {
-    return log.rows().isEmpty() || log.rows().getLast().exec() == Row.Exec.UNCOUNTED
-        ? 0
-        : log.rows().getLast().serials().token();
+    Row newest = log.rows().isEmpty() ? null : log.rows().getLast();
+    return newest != null && (newest.exec().isCounted() || newest.exec() == Row.Exec.PROMPTED)
+        ? newest.serials().token()
+        : 0;
   }
 
   private List<String> addressesOn(LineLog log) {
@@ -98,8 +116,8 @@ public record Judge(View view, long nowMs, Doubts doubts, boolean lostTheUpgrade
 
   /**
    * A port's one shell is its newest login's, unless that was a late copy of a request. So the
-   * logout of an older login ends it too, until an exec or a record shows that the port has changed
-   * hands.
+   * logout of an older login ends it too, until a prompt, an exec or a record shows that the port
+   * has changed hands.
    */
   private long endOfItsShell(LineLog log) {
     if (log.rows().size() < 2 || !Feature.FINAL_ENDINGS.isOnAt(view.level())) {
@@ -110,7 +128,9 @@ public record Judge(View view, long nowMs, Doubts doubts, boolean lostTheUpgrade
       if (row.isNamed() && (row.listed() || row.equals(newest)) && fate(log, row) == Fate.ENDED) {
         return 0;
       }
-      if (row.exec() == Row.Exec.CAME || (row.listed() && row.unstarted() == 0)) {
+      if (row.exec() == Row.Exec.CAME
+          || row.exec() == Row.Exec.PROVEN
+          || (row.listed() && row.unstarted() == 0)) {
         break;
       }
     }

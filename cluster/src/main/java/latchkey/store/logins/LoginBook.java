@@ -69,7 +69,7 @@ public final class LoginBook {
     }
     return log == null
         ? Judge.Verdict.NO_LOGIN
-        : new Judge(by, nowMs, doubts, lostTheUpgrade).verdict(log);
+        : new Judge(by, nowMs, doubts, lostTheUpgrade).verdictOnAnyBox(log);
   }
 
   /** The same. Whether the line has logins, and no session is listed for them. */
@@ -86,8 +86,7 @@ public final class LoginBook {
     Judge atAnyTime = judge(0);
     if (line.kind() != LineKind.OWN_PORT) {
       return !mirror.view().names().isBackAfterAClose(line)
-          || logOf(line, atAnyTime).rows().stream()
-              .noneMatch(row -> row.sighting() == Row.Sighting.OPEN);
+          || !MissedShells.bars(logOf(line, atAnyTime), atAnyTime);
     }
     LineLog left = leftBeside(logOf(line, atAnyTime), mint);
     return left.rows().stream().noneMatch(row -> atAnyTime.fate(left, row).isDead());
@@ -100,7 +99,9 @@ public final class LoginBook {
     LineLog log = logOf(line, judge);
     long index = mirror.index();
     if (line.kind() == LineKind.OWN_PORT) {
-      log = leftBeside(log, opening.mint());
+      LineLog left = leftBeside(log, opening.mint());
+      new FormerLines(this, judge).noteReplaced(log, left);
+      log = left;
       if (mayBeBesideAnUnseenLogin(line, opening.mint())) {
         log = log.asSureIn(LineLog.IN_DOUBT);
         index = opening.token().mintIndex();
@@ -139,17 +140,20 @@ public final class LoginBook {
   }
 
   /**
-   * An older login's exec that nobody counts could be taken for this one's. So could a resent one,
-   * if this login was under way when the older one came, and so may well be a late copy.
+   * A login that was under way when an older one came may well be a late copy. And an older one's
+   * exec that nobody counts could be taken for this one's.
    */
   private Row.Exec execOf(Opening opening, LineLog beside) {
+    if (beside.line().kind() != LineKind.OWN_PORT
+        || !Feature.FINAL_ENDINGS.isOnAt(mirror.level())
+        || beside.newest(Row.Terms::atMs) > opening.begunByMs()) {
+      return Row.Exec.UNCOUNTED;
+    }
+    if (opening.prompted()) {
+      return beside.rows().isEmpty() ? Row.Exec.UNCOUNTED : Row.Exec.PROMPTED;
+    }
     boolean counted =
-        beside.line().kind() == LineKind.OWN_PORT
-            && Feature.FINAL_ENDINGS.isOnAt(mirror.level())
-            && (beside.rows().isEmpty()
-                ? opening.hasARival()
-                : beside.rows().getLast().exec() != Row.Exec.UNCOUNTED
-                    && beside.newest(Row.Terms::atMs) <= opening.begunByMs());
+        beside.rows().isEmpty() ? opening.hasARival() : beside.rows().getLast().exec().isCounted();
     return counted ? Row.Exec.AWAITED : Row.Exec.UNCOUNTED;
   }
 
@@ -174,10 +178,12 @@ public final class LoginBook {
       keep(Accounting.answered(log, record.task()), nowMs);
       return false;
     }
+    if (record.kind() == SessionRecord.Kind.TIMELY) {
+      keep(Accounting.proven(log, record.task()), nowMs);
+      return false;
+    }
     if (record.kind() == SessionRecord.Kind.DENIED) {
-      Judge judge = judge(nowMs);
-      if (mirror.view().names().isBackAfterAClose(log.line())
-          && log.rows().stream().allMatch(row -> !row.isNamed() || judge.fate(log, row).isDead())) {
+      if (MissedShells.canBeNoOther(log, judge(nowMs))) {
         keep(Accounting.stillOpen(log), nowMs);
       }
       return false;
@@ -449,8 +455,7 @@ public final class LoginBook {
   /** A device sends records for its own local accounts too. */
   private boolean mayHaveLoggedIn(String user) {
     View view = mirror.view();
-    return view.estate().accounts().get(user) != null
-        || view.retirements().ofPrincipal(user).retiredAt() != 0;
+    return view.retirements().isOrWasAPrincipal(user, view.estate());
   }
 
   /** This may be a late copy of a request, and a login on no line of this port came meanwhile. */

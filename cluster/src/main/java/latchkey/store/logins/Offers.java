@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import latchkey.feed.View;
 import latchkey.model.Device;
 import latchkey.model.Line;
+import latchkey.model.LineKind;
 import latchkey.model.LoginName;
 import latchkey.model.Minted;
 import latchkey.model.Platform;
@@ -31,10 +32,15 @@ public record Offers(EntryTable table, View view) {
       return new LoginName(principal, 0);
     }
     LoginName name = view.names().offered(token, platform);
-    return name.isOfASignIn()
-            && platform.equals(Platform.NXOS)
-            && !fits(name, token.device(), nowMs, count)
-        ? view.names().standingName(principal, token.device())
+    if (name.isOfASignIn()
+        && platform.equals(Platform.NXOS)
+        && !fits(name, token.device(), nowMs, count)) {
+      name = view.names().standingName(principal, token.device());
+    }
+    return name.isPlain()
+            && platform.lineKind() == LineKind.SHARED
+            && MissedShells.barAny(principal, token.device(), table, view, nowMs)
+        ? view.names().taggedStandingName(principal, token.device())
         : name;
   }
 

@@ -9,6 +9,7 @@ import latchkey.model.Minted;
  * @param lastMint the shard's newest mint now
  * @param hasARival its principal has another unspent token for the device
  * @param begunByMs its device had begun the login by then
+ * @param prompted and had been prompted for the password
  */
 public record Opening(
     Minted token,
@@ -17,8 +18,9 @@ public record Opening(
     long nowMs,
     long lifetimeMs,
     boolean hasARival,
-    long begunByMs) {
+    long begunByMs,
+    boolean prompted) {
   public Opening(Minted token, long mint, long lastMint, long nowMs, long lifetimeMs) {
-    this(token, mint, lastMint, nowMs, lifetimeMs, false, nowMs);
+    this(token, mint, lastMint, nowMs, lifetimeMs, false, nowMs, false);
   }
 }

@@ -65,12 +65,23 @@ public record Row(
     REVOKED
   }
 
-  /** Execs are counted only where two logins may have to share a port. */
+  /**
+   * What shows that a login which shares its port was no late copy of a request. One that answered
+   * a prompt shows it by that. Execs are counted only for the others.
+   */
   public enum Exec {
     UNCOUNTED,
     AWAITED,
     /** So it was no late copy of a request, and the logins before it have left the port. */
-    CAME
+    CAME,
+    /** It answered a prompt from after the logins before it, unless it was then held up. */
+    PROMPTED,
+    /** Its server says that it was not, so those logins have left the port. */
+    PROVEN;
+
+    boolean isCounted() {
+      return this == AWAITED || this == CAME;
+    }
   }
 
   /** What is known of a revoked login's shell, whichever records list it again. */

@@ -35,6 +35,9 @@ public record SessionRecord(Kind kind, Line line, String task, long id, long hea
     ANSWERED,
     /** It was denied a command as revoked, under a plain name that is not retired. */
     @Since(6)
-    DENIED
+    DENIED,
+    /** Its login was decided before its device could give up. The task is its token's serial. */
+    @Since(6)
+    TIMELY
   }
 }

@@ -82,7 +82,8 @@ public final class Upkeep {
         LineLog log = judge.afterCloses(stored);
         if (!log.mayBeOpen()
             && log.newest(Row.Terms::untilMs) <= nowMs
-            && mayDrop(log, nowMs, oldestMint)) {
+            && mayDrop(log, nowMs, oldestMint)
+            && !MissedShells.isWatched(log, judge)) {
           drop(log, judge);
         } else if (log.closeSaw() != stored.closeSaw() || book.shelfOf(log, nowMs) != it.shelf()) {
           book.keep(log, nowMs);

@@ -8,6 +8,7 @@ import static latchkey.simulation.Invariant.P6_A_RUNNING_SERVER_IS_NEVER_SILENT;
 import static latchkey.simulation.Invariant.P6_NO_LOGIN_REVIVES_A_REVOKED_SHELL;
 import static latchkey.simulation.Invariant.P6_THE_REVOKED_ARE_DENIED;
 
+import latchkey.model.Device;
 import latchkey.simulation.Invariant;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Login;
@@ -33,10 +34,13 @@ record CommandCheck(Judge judge, Names names, Lines lines) {
   private void check(Attempt<?> request, Shell shell) {
     Login login = shell.login();
     checkAnswered(request, shell);
-    if (mayNeedItsHomesWord(request, login)) {
+    Device device = login.mint().device();
+    if (!mayNeedItsHomesWord(request, login)) {
+      judge.served(request, login);
+    } else if (judge.inventory().hasBeenEdited(device.name(), judge.views(request).to())) {
       judge.servedInPeace(request, login);
     } else {
-      judge.served(request, login);
+      judge.served(request, device.region(), login);
     }
     if (!request.outcome().isDecided()) {
       return;
@@ -68,7 +72,10 @@ record CommandCheck(Judge judge, Names names, Lines lines) {
     }
   }
 
-  /** A stand-in's no is not final for a line on which the device's home may have a good login. */
+  /**
+   * A stand-in's no is not final for a line on which the device's home may have a good login. The
+   * request is then owed as much as one for such a login.
+   */
   private boolean mayNeedItsHomesWord(Attempt<?> request, Login login) {
     return login.box().isJunos()
         && login.mint().isStoodIn()

@@ -28,6 +28,13 @@ record Listings(Judge judge) {
             && (listing.hasARowForItsShells() || !login.hasThePlainName()));
   }
 
+  /** Whether its shard had the shell's stop by then, and had it after this request. */
+  boolean surelyStopped(Shell shell, Attempt<?> earlier, long byMs) {
+    return shell.stops.stream()
+        .filter(stop -> earlier.endedMs() <= stop.sentMs() && stop.endedMs() <= byMs - BATCH_MS)
+        .anyMatch(stop -> surelyArrived(stop, shell.login()));
+  }
+
   /** A close is the admin's word that the shells of logins which are over have gone. */
   private boolean isClosedOver(Login login) {
     return judge.world().history().closes.stream()

@@ -98,7 +98,11 @@ final class LocalLockCheck {
   private boolean followsItsBox(LockHere lock, Region giver, Region taker) {
     return recordsOf(lock)
         .filter(it -> it.region().equals(taker.label()))
-        .anyMatch(record -> movesAfter(lock).anyMatch(move -> takesABoxOf(record, move, giver)));
+        .anyMatch(
+            record ->
+                movesAfter(lock)
+                    .filter(move -> !move.change.isRefused())
+                    .anyMatch(move -> takesABoxOf(record, move, giver)));
   }
 
   /**

@@ -72,7 +72,10 @@ final class NameCheck {
     } else if (!names.mayShareLines(device, views)
         || (hasThePlainName
             && (box.isLinux() || names.isAlways(device, views, it -> !Names.sharesLines(it))))) {
-      tally.check(A_MINT_OFFERS_ITS_PLATFORMS_NAME, plain, inWords(mint));
+      tally.check(
+          A_MINT_OFFERS_ITS_PLATFORMS_NAME,
+          plain || (box.isLinux() && names.mayGoAroundAMissedShell(mint)),
+          inWords(mint));
     } else if (!names.isAlways(device, views, Names::sharesLines)) {
       return;
     } else if (!names.mayOfferTheStandingName(mint)) {

@@ -7,9 +7,11 @@ import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.LineKind;
 import latchkey.model.Platform;
+import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Login;
 import latchkey.simulation.world.Outcome;
+import latchkey.simulation.world.Shell;
 
 /** What kind of name a login was typed under, and whether that name was current. */
 final class Names {
@@ -65,7 +67,7 @@ final class Names {
     return !login.hasThePlainName()
         && login.hasTheOfferedName()
         && !judge.upgrade().mayPrecede(judge.views(login.mint().attempt()))
-        && !mayOfferTheStandingName(login.mint());
+        && (login.hasASignInName() || !mayOfferTheStandingName(login.mint()));
   }
 
   /** Whether the name may be one that its token does not work under, in any of these views. */
@@ -87,25 +89,55 @@ final class Names {
 
   /** From level 6, a revoked shell that asks after the close of its name keeps its line. */
   private boolean mayMeetAMissedShell(Login login, Span span) {
-    History history = judge.world().history();
-    return span.to() > history.lastBeforeMarksOnBoxes
-        && !login.box().isLinux()
-        && history.logins.stream()
-            .filter(other -> other != login && other.box() == login.box())
-            .filter(other -> Lines.mayShare(other, login, login.mint().device()))
-            .flatMap(other -> other.shells.stream())
-            .flatMap(shell -> Stream.concat(shell.commands.stream(), shell.execs.stream()))
-            .filter(asked -> asked.sentMs() <= login.decidedMs())
-            .filter(
-                asked -> asked.outcome() == Outcome.REVOKED || asked.outcome() == Outcome.BARRED)
-            .anyMatch(
-                asked ->
-                    history.closes.stream()
-                        .filter(
-                            it ->
-                                it.owner().principal().equals(login.principal())
-                                    || login.box().names().contains(it.owner().device()))
-                        .anyMatch(it -> it.isSaved() && it.index() <= judge.views(asked).to()));
+    return missedShells(login.mint(), span, login.decidedMs())
+        .anyMatch(other -> other != login && Lines.mayShare(other, login, login.mint().device()));
+  }
+
+  /** A mint then offers the tagged standing name in place of the plain one. */
+  boolean mayGoAroundAMissedShell(History.Mint mint) {
+    Attempt<?> asked = mint.attempt();
+    return missedShells(mint, judge.views(asked), asked.endedMs()).findAny().isPresent();
+  }
+
+  /** The logins of the mint's principal that may have such a shell on its device. */
+  private Stream<Login> missedShells(History.Mint mint, Span span, long byMs) {
+    String principal = mint.signIn().principal();
+    String device = mint.device().name();
+    if (span.to() <= history.lastBeforeMarksOnBoxes) {
+      return Stream.empty();
+    }
+    return history.logins.stream()
+        .filter(it -> it.hasThePlainName() && it.principal().equals(principal))
+        .filter(it -> it.firstSentMs() <= byMs && it.box().names().contains(device))
+        .filter(
+            it ->
+                retirements.mayRetireThePlainName(
+                        principal, device, judge.redemptionViews(it).through(span))
+                    || judge.upgrade().mayBarThePlainName(principal, it.box()))
+        .filter(it -> it.shells.stream().anyMatch(shell -> maySeemOpen(shell, span, byMs)));
+  }
+
+  /** By a request that was denied after a close. */
+  private boolean maySeemOpen(Shell shell, Span span, long byMs) {
+    Stream<Attempt<?>> denied =
+        Stream.<Attempt<?>>concat(shell.commands.stream(), shell.execs.stream())
+            .filter(it -> it.outcome() == Outcome.REVOKED || it.outcome() == Outcome.BARRED)
+            .filter(it -> followsAClose(it, shell.login()));
+    boolean stopsCome =
+        !judge.inventory().hasBeenEdited(shell.mint().device().name(), span.to())
+            && !judge.upgrade().mayPrecede(judge.redemptionViews(shell.login()));
+    return denied
+        .filter(sign -> sign.sentMs() <= byMs)
+        .anyMatch(sign -> !stopsCome || !new Listings(judge).surelyStopped(shell, sign, byMs));
+  }
+
+  private boolean followsAClose(Attempt<?> asked, Login login) {
+    return history.closes.stream()
+        .filter(
+            it ->
+                it.owner().principal().equals(login.principal())
+                    || login.box().names().contains(it.owner().device()))
+        .anyMatch(it -> it.isUnknown() || (it.isSaved() && it.index() <= judge.views(asked).to()));
   }
 
   boolean mayLackThePlainName(Login login, Span span) {

@@ -71,10 +71,14 @@ public final class Login {
     return name().equals(inTheUsualSpelling(mint.attempt().value().user()));
   }
 
+  public boolean hasASignInName() {
+    return LoginName.parse(name()).isOfASignIn();
+  }
+
   /** As that was at its mint. While a notice retires it, a mint gives a sign-in name for it. */
   public boolean hasTheStandingName() {
     return !mint.isStoodIn()
-        && !LoginName.parse(name()).isOfASignIn()
+        && !hasASignInName()
         && name().equals(inTheUsualSpelling(mint.attempt().value().standingUser()));
   }
 
@@ -102,6 +106,11 @@ public final class Login {
 
   public Attempt<Redemption> redeemAt(Server server) {
     return redeemAt(server, UnaryOperator.identity(), Logins.Offer.NOTHING);
+  }
+
+  /** As the answer to a prompt that the server has just sent. */
+  public Attempt<Redemption> redeemOnAPromptAt(Server server) {
+    return redeemAt(server, it -> it.in(new Asker.Exchange(0, 1)), Logins.Offer.NOTHING);
   }
 
   public Attempt<Redemption> redeemOverRadiusAt(Server server) {

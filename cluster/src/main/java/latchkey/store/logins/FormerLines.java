@@ -1,0 +1,53 @@
+package latchkey.store.logins;
+
+import java.util.stream.Stream;
+import latchkey.model.Line;
+import latchkey.wire.Feature;
+
+/** What a shard knows of shells that a record may have left behind at a former address. */
+public record FormerLines(LoginBook book, Judge judge) {
+  /**
+   * Whether a shell that logged in under this record could send the port's requests. Any line that
+   * is still kept counts, so that no stop record decides.
+   *
+   * @param own the port's line is this shard's, and has been judged
+   */
+  public boolean mayHaveAShellOn(Line port, String device, boolean own) {
+    EntryTable table = book.table();
+    return table.linesOf(device, port.user(), false).stream()
+            .map(LineLog::line)
+            .anyMatch(line -> !(own && line.equals(port)) && mayBe(line, port))
+        || !table.linesOf(device, port.user(), true).isEmpty()
+        || Stream.of(port.user(), "")
+            .flatMap(user -> Stream.of(true, false).map(it -> Note.lineOf(device, user, it)))
+            .map(line -> table.get(Note.class, line))
+            .anyMatch(note -> note != null && !judge.isClosed(note));
+  }
+
+  /**
+   * A login takes its port from older ones only if it is on their box. So one from before its
+   * record took this address leaves a note, unless it has stopped.
+   */
+  void noteReplaced(LineLog before, LineLog left) {
+    Line line = before.line();
+    if (line.number() != 0 || !Feature.FINAL_ENDINGS.isOnAt(judge.view().level())) {
+      return;
+    }
+    for (Row row : before.rows()) {
+      long index = row.terms().index();
+      if (row.listed()
+          && index < judge.view().names().movedAt(line)
+          && !left.rows().contains(row)) {
+        Line principals = Note.lineOf(line.device(), line.user(), false);
+        book.note(principals, index, judge.mayBeHit(before, row), index - 1, judge.nowMs());
+      }
+    }
+  }
+
+  /** A line of another kind has no port, or no remote address. */
+  private static boolean mayBe(Line kept, Line port) {
+    return kept.number() == port.number()
+        && (kept.port().isEmpty() || kept.port().equals(port.port()))
+        && (kept.remoteAddress().isEmpty() || kept.remoteAddress().equals(port.remoteAddress()));
+  }
+}
