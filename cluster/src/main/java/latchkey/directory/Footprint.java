@@ -11,10 +11,14 @@ import latchkey.wire.Since;
 /**
  * The records that a change names, whether or not it alters them. One with none stands for all.
  *
- * @param premises records that it only relies on. Changes may share those
+ * @param premises records that it only relies on. Changes may share those. Many of a kind are all
+ *     of it
  */
 public record Footprint(List<Named> records, @Since(6) List<Named> premises) {
   public static final Footprint EVERYTHING = new Footprint(List.of());
+
+  /** Starts the name of each request for a role. */
+  public static final String REQUEST_PREFIX = "req-";
 
   /** Past this, a footprint says only that it has many of the kind. */
   private static final int MOST_OF_A_KIND = 256;
@@ -40,6 +44,10 @@ public record Footprint(List<Named> records, @Since(6) List<Named> premises) {
       return names.size() > MOST_OF_A_KIND
           ? Stream.of(many(kind))
           : names.stream().map(name -> new Named(kind, name));
+    }
+
+    private boolean isARequest() {
+      return kind == Kind.GRANT && name.startsWith(REQUEST_PREFIX);
     }
 
     private static Stream<Named> by(Edit edit) {
@@ -77,6 +85,13 @@ public record Footprint(List<Named> records, @Since(6) List<Named> premises) {
         : new Footprint(Stream.concat(records.stream(), more.stream()).toList());
   }
 
+  /** The same, but relying on every record that is no request for a role. */
+  public Footprint relyingOnTheEstate(int level) {
+    return Feature.CHECKED_REQUESTS.isOnAt(level) && !records.isEmpty()
+        ? new Footprint(records, Stream.of(Kind.values()).map(Named::many).toList())
+        : EVERYTHING;
+  }
+
   static Footprint ofEnrolment(String engineer) {
     return new Footprint(List.of(new Named(Kind.PRINCIPAL, engineer), Named.CODE_SECRETS));
   }
@@ -88,6 +103,8 @@ public record Footprint(List<Named> records, @Since(6) List<Named> premises) {
    */
   boolean meets(Set<Named> others, Stream<Edit> edits) {
     return equals(EVERYTHING)
+        || others.stream()
+            .anyMatch(it -> !it.isARequest() && premises.contains(Named.many(it.kind())))
         || Stream.concat(records.stream(), premises.stream())
             .anyMatch(it -> others.contains(it) || others.contains(Named.many(it.kind())))
         || edits.flatMap(Named::by).anyMatch(others::contains);

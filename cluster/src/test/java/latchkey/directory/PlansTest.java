@@ -120,6 +120,25 @@ class PlansTest {
     assertOvertaken(planRelyingOn("c", "premise"));
   }
 
+  @Test
+  void aLatePlanIsOvertakenByAnyChangeButARequestForARole() {
+    var request = new Footprint.Named(Footprint.Kind.GRANT, Footprint.REQUEST_PREFIX + "1");
+    decide(planWith("asked", new Footprint(List.of(request))));
+    assertThat(decide(latePlan("a"))).isInstanceOf(Saved.class);
+
+    assertOvertaken(latePlan("b"));
+  }
+
+  private static Proposal latePlan(String edited) {
+    var own = new Footprint(List.of(new Footprint.Named(Footprint.Kind.ROLE, edited)));
+    return planWith(edited, own.relyingOnTheEstate(Level.NEWEST));
+  }
+
+  private static Proposal planWith(String edited, Footprint footprint) {
+    return new Proposal.ApplyPlan(
+        BASIS, new Proposal.ApplyEdits(origin(edited), role(edited)), footprint);
+  }
+
   private static Proposal planRelyingOn(String edited, String premise) {
     Footprint footprint =
         new Footprint(List.of(new Footprint.Named(Footprint.Kind.ROLE, edited)))

@@ -39,7 +39,7 @@ record EstateEdits(Broker broker, ExecutorService changeWorker) {
 
   /** What refuses a request that is late, if it was saved since the request was sent. */
   enum IfLate {
-    /** That may be its sender's second thought. */
+    /** That may be its sender's second thought. From level 6, a request for a role is none. */
     ANY_CHANGE,
     /** For kinds that are often late, and that others' edits must not starve. */
     A_CHANGE_OF_ITS_RECORDS,
@@ -161,7 +161,7 @@ record EstateEdits(Broker broker, ExecutorService changeWorker) {
             editing.content(),
             basis.index(),
             basis.isLate() && editing.ifLate() == IfLate.ANY_CHANGE
-                ? Footprint.EVERYTHING
+                ? plan.footprint().relyingOnTheEstate(view.level())
                 : plan.footprint(),
             plan.edits(),
             plan.auditRecords(),

@@ -63,7 +63,7 @@ record RequestEndpoints(Broker broker, EstateEdits edits) {
       throw Refused.invalid("A request needs at least one device, and a reason.");
     }
     long hash = Digest.of(callerOf(call) + ' ' + requestId).high();
-    String id = "req-" + HexFormat.of().toHexDigits(hash, 10);
+    String id = Footprint.REQUEST_PREFIX + HexFormat.of().toHexDigits(hash, 10);
     return save(
         call,
         "request",
