@@ -24,9 +24,9 @@ That is the option rejected above, but only after a hint, which few commands hav
 |---|---|---|---|
 | 210 forms of some 30 platforms, listed from memory and from public tools' notes on secrets, before any was run: secrets in clear | 100 | 25 | 10 |
 | The same with a secret in plain lower case | 100 | 54 | 13 |
-| 125,831 distinct lines of public sample configurations: lines that lose more than before | | | about 900 |
+| 125,831 distinct lines of public sample configurations: lines that lose more than before | | | 725 |
 
-The later columns are of the same forms that we tuned on, so 25 and 54 are the fair guess for unseen ones. Those that are left are arguments of Unix programs, and keywords cut to one letter. Most of the 900 lines are `set name X` and names of cipher groups; a few dozen were real secrets.
+The later columns are of the same forms that we tuned on, so 25 and 54 are the fair guess for unseen ones. Those that are left are arguments of Unix programs, and keywords cut to one letter. Most of the 725 lines lose a name that follows a hint, as in `set name X` or a cipher group's; some were real secrets.
 
 | What we tried | What became of it |
 |---|---|

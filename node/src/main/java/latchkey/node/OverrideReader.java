@@ -81,20 +81,29 @@ final class OverrideReader {
     }
   }
 
-  /** False if a member that did not answer may have more. */
+  /** False if a member or a server may have more than the search has found. */
   private boolean read(UnreadAudit.Period period) {
     // In this order, a local lock that its region drops meanwhile is settled in the view.
     Set<Long> surviving = node.loop.call(new Survivors(node.around)::localLocks).join();
     View view = broker.view();
     long sinceMs = Math.max(0, period.sinceMs() - Restoring.AUDIT_MARGIN.toMillis());
     var sources = new AuditSources(new LaterRecords(new Basis(view), sinceMs));
+    // What is whole before the search was whole during it.
+    boolean isWhole =
+        !broker.servers().anyFellSilent(sinceMs, period.untilMs()).join()
+            && broker
+                .servers()
+                .landmarks(sinceMs, period.untilMs())
+                .thenCompose(it -> audit.gaps(it, Set.of()))
+                .join()
+                .isEmpty();
     AuditSources.Missed missed = sources.search(audit);
     var planner = new RecordedEdits(broker.keyring(), broker.layout(), "never stored");
     for (AuditedDenials lost :
         LostDenials.in(sources.records(), period, view, planner, surviving)) {
       node.loop.call(() -> directory.deny(lost)).join();
     }
-    if (!missed.regions().isEmpty() && !missed.members().isEmpty()) {
+    if (!isWhole || !missed.regions().isEmpty()) {
       return false;
     }
     node.loop.call(() -> directory.endReading(period)).join();

@@ -60,6 +60,14 @@ public final class ServerList {
                     .toList());
   }
 
+  /** Whether a server last reported between these times. Fails if the directory is silent. */
+  public CompletableFuture<Boolean> anyFellSilent(long fromMs, long untilMs) {
+    return core.loop
+        .call(() -> core.directory.servers(fromMs, untilMs))
+        .thenApply(
+            all -> all.stream().anyMatch(it -> fromMs <= it.seenAtMs() && it.seenAtMs() < untilMs));
+  }
+
   /** Call it on the loop, at each renewal of the lease. */
   void renewed() {
     long nowMs = core.loop.monotonicMs();
