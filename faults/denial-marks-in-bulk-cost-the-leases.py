@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
 """Many writers save a million marks at once, 5,000 to a request. None hits an open shell, so every
-server must go on permitting those, within 2 s (P10)."""
+server must go on permitting those, within 2 s (P10). With --crowd, two writers save a fifth of
+that while one region has 38 servers."""
 
 import collections
 import contextlib
 import json
+import sys
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +14,8 @@ from concurrent.futures import ThreadPoolExecutor
 from shells import Shell, admin, check, need, run
 from traffic import Api
 
-WRITERS, REQUESTS, MARKS = 72, 200, 5000
+CROWD = "--crowd" in sys.argv
+WRITERS, REQUESTS, MARKS = (2, 40, 5000) if CROWD else (72, 200, 5000)
 
 
 def body(owner, device):
@@ -69,4 +72,4 @@ def scenario(lab):
     need("every request is saved", tries[200], REQUESTS)
 
 
-run(scenario, "--servers", "1")
+run(scenario, "--servers", "38,1,1" if CROWD else "1")

@@ -41,7 +41,9 @@ A filter of the marked subjects in each round's answer would refuse fewer. It wa
 
 **Test.** `LeaseEndsTest.aCutExcusesNoMarkThatWasOverdueBeforeIt`. On a lab with a thin link, f72c6623 permitted the shell in the cut, and c51e0f0a did not.
 
-## What is left
+## What was left
+
+[Outlines](n-a-late-region-refuses-everybody.md) have since mended these two, and the cost above.
 
 - The members are dead, not paused, and each server that fetched the marks restarts before they are back. A server could keep what it fetched on its disk. `LeaseEndsTest` has this as a known issue.
 - A mark comes behind over 32 KiB of marks or notices, while all of a region stands still. The same tester showed that with one change of 3,000 devices' groups. `LeaseEndsTest` has it too.
