@@ -386,12 +386,12 @@ public final class Authorizer {
     Line line = asker.line();
     Refusal lockedHere = core.localLocks().against(line);
     lockedHere = lockedHere != null ? lockedHere : core.foresight.lockOn(line);
-    View view = core.view();
     Rights rights = rightsOn(asker);
     if (rights != null && lockedHere != null) {
       return new Authorization.Deny(lockedHere);
     }
-    Refusal refusal = view.againstALookUp(line, asker.occasion(core.lease.timeMs()));
+    Occasion occasion = asker.occasion(core.lease.timeMs());
+    Refusal refusal = core.knowledge().inView(view -> view.againstALookUp(line, occasion));
     return refusal != null ? new Authorization.Deny(refusal) : byRules(rights, null);
   }
 

@@ -384,6 +384,7 @@ class MarksAheadTest {
 
     var signIn = west.signIn(BACKUP);
     Shell shell = west.logIn(signIn, ROUTER);
+    Shell lookingUp = west.connect(signIn, Population.device(WEST, Platform.LINUX));
     if (isLockedAgain) {
       east.lock(job);
       world.runFor(ofSeconds(2));
@@ -391,6 +392,7 @@ class MarksAheadTest {
 
     Outcome expected = isLockedAgain ? LOCKED : PERMITTED;
     assertThat(shell.run(COMMAND)).isEqualTo(expected);
+    assertThat(lookingUp.execAt(west.server()).await()).isEqualTo(expected);
     assertThat(west.tryMint(old, ROUTER)).isEqualTo(isLockedAgain ? LOCKED : REVOKED);
     assertStillBehind();
   }
