@@ -13,7 +13,7 @@ Every run is at full scale on 32 CPUs, with `--wan-rtt 80ms`. Builds and tests o
 | The same | 5ad27caa | **Failed** | 52 were denied, [in the heal](k139-a-crowds-heal.md). 1,944 owed denials met the closed ports of servers that needed over 60 s to start. The last answered after 126 s |
 | `retransmit-storm`, 90911 | a04ce9b5 | Passed | Nothing else ran. 99.9% of the sessions completed. So the failure at dab83809 was probably the machine's, or the lint's |
 | `heal-flood`, 90912 | a04ce9b5 | Passed | Nothing else ran. The last mark held 1.7 s after the heal |
-| `half-failures`, 90915 | a04ce9b5 | Passed | Nothing else ran, and no mint was refused. It is this workload's first pass |
+| `half-failures`, 90915 | a04ce9b5 | Passed | Nothing else ran, and no mint was refused |
 | `crowd-storm --servers 300,2,2`, 90913 | a04ce9b5 | **Failed** | Only a sampler ran beside it. 370 good commands were denied in the heal, and 459 owed denials met closed ports. The last server answered after 117 s. [Where the CPU went](k139-where-a-crowds-cpu-goes.md) |
 
 A run of `restart-storm` at 28db36a8 was stopped during its set-up, to make room for the next.
