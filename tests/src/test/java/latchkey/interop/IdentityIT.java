@@ -298,7 +298,9 @@ class IdentityIT {
     provider.awaitListening();
     slapd.start(Integer.toString(CROWD));
     assertThat(sync(1)).contains("size limit exceeded");
-    slapd.start("unlimited");
+    slapd.start("disabled");
+    assertThat(sync(1)).as("with no pages").contains("size limit exceeded");
+    slapd.start("unlimited size.pr=100");
     Path stranger = Certificates.write(dir.resolve("other"), Daemon.HOST).ca();
     for (String url : slapd.urls()) {
       syncFrom(url, stranger);

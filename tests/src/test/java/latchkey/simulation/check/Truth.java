@@ -79,6 +79,12 @@ final class Truth {
     return running.get(server).heldThroughout(fromMs, toMs + Checker.SAMPLING_MS);
   }
 
+  /** Whether the server had stood still for that long, until about this recently. */
+  boolean hadJustWoken(Server server, long atMs, long withinMs, long stopMs) {
+    long ranMs = running.get(server).lastHeldFor(0, atMs - withinMs - Checker.SAMPLING_MS);
+    return atMs - ranMs >= stopMs - Checker.SAMPLING_MS;
+  }
+
   /** No view was beyond this index at that time. */
   long newestIndex(long atMs) {
     return newestIndexes.floorEntry(atMs).getValue();

@@ -1,0 +1,38 @@
+package latchkey.simulation.check;
+
+import java.util.stream.Stream;
+import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.Login;
+import latchkey.simulation.world.Outcome;
+
+/** A server that has just woken may stop again, so it repeats a line's last denial unasked. */
+record Wakes(Judge judge, Lines lines) {
+  private static final long WAKE_MS = 70;
+  private static final long LONG_STOP_MS = 1000;
+
+  /** Whether this server may have seen a mark end an earlier login on the line, in those words. */
+  boolean mayRepeat(Attempt<?> denial, Login login) {
+    return judge.truth().hadJustWoken(denial.server(), denial.endedMs(), WAKE_MS, LONG_STOP_MS)
+        && lines
+            .beside(login, denial)
+            .filter(other -> other.firstSentMs() < login.firstSentMs())
+            .anyMatch(other -> requestsOf(other).anyMatch(it -> shows(it, other, denial)));
+  }
+
+  /** It refused that login so, or let it run and has had a mark on it since. */
+  private boolean shows(Attempt<?> earlier, Login other, Attempt<?> denial) {
+    return earlier.server() == denial.server()
+        && earlier.endedMs() <= denial.endedMs()
+        && (earlier.outcome() == denial.outcome()
+            || (earlier.outcome().isYes()
+                && denial.outcome() == Outcome.REVOKED
+                && judge.revocations().mayKill(other.mint(), denial.endedMs())));
+  }
+
+  private static Stream<Attempt<?>> requestsOf(Login login) {
+    return Stream.concat(
+        login.copies.stream(),
+        login.shells.stream()
+            .flatMap(it -> Stream.concat(it.execs.stream(), it.commands.stream())));
+  }
+}
