@@ -20,10 +20,14 @@ Neither shows that a shell is open, and most such lines have none. So there is a
 | At the commit, apply the whole rule for a new upstream | No. It retires the plain names of each device that was ever renamed or moved, and of each in a shard that ever lost state. Most of those never took a token under a plain name |
 | At the commit, ask the shards which devices have such shells | Not built. It would spare the others their shard, but needs a new request and a new delta |
 
-**Cost.** After the commit, a principal's old password needs its device's shard until the device is closed, so it fails while that region is down. Names that no principal has had no longer ask the shard at all.
+**Cost.** After the commit, a principal's old password needs its device's shard, so it fails while that region is down. Names that no principal has had no longer ask the shard at all.
 A shard keeps up to 32 hashes for a device, and up to 256 more for lines that left doubt. A login by SSH key sends no password, so a line in doubt refuses it until a close.
 
-**A wrong guess.** I first let a refused login take its line out of doubt. The upstream had accepted the password, but the token's shell was still listed, and would have been free once it stopped.
+**Wrong guesses.** A model tester of this fix found all three.
+
+- I let a close end the upgrade's hand-over, so that old passwords would not need a shard for good. But a close vouches only for revoked shells, and a live one then outlived its logout.
+- A login that the upstream accepted took its line out of doubt, even if it was then refused beside a token's listed shell. I had seen this, and mended only one of its two paths.
+- The oldest of the 256 lines was dropped though its shell was listed.
 
 ## What cannot be told apart
 

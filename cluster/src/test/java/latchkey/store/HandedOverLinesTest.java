@@ -234,6 +234,52 @@ class HandedOverLinesTest {
   }
 
   @Test
+  void andACloseFreesNoShellThatWasLiveThen() {
+    goBackToBeforeTheUpgrade();
+    Session live = shard.logInPlainly("alice", ios);
+    handOver(ios);
+    shard.take(new Delta.Raised(Level.NEWEST));
+    shard.closeNamesOf(Subject.device("ios"));
+
+    shard.logOut(live.signIn);
+
+    assertThat(live.command()).contains(Refusal.BARRED);
+  }
+
+  @Test
+  void aLoginThatIsRefusedTakesNoLineOutOfDoubt() {
+    idleLogin("alice", Shard.JUMP_HOST);
+    shard.runFor(2 * Shard.LIFETIME_MS);
+    Session open = shard.logInPlainly("alice", eos).account(START, "2");
+    handOver(eos);
+    shard.runFor(2 * Shard.LIFETIME_MS);
+    assertThat(afterAnOldPassword(open)).contains(Refusal.BARRED);
+
+    open.account(STOP, "2");
+    shard.runFor(Shard.LIFETIME_MS);
+
+    assertThat(open.command()).contains(Refusal.BARRED);
+  }
+
+  @Test
+  void otherLoginsPutNoListedShellBackInDoubt() {
+    Session old = idleLogin("alice", Shard.JUMP_HOST);
+    IntStream.range(0, 40).forEach(n -> idleLogin("bob", "h" + n));
+    shard.runFor(2 * Shard.LIFETIME_MS);
+    handOver(eos);
+    afterAnOldPassword(old);
+    old.account(START, "2");
+
+    for (int n = 0; n < 300; n++) {
+      shard.state.apply(
+          new StoreCommand.Vacate(old.lineUnder(0, "h" + n), shard.state.mirror.index()));
+    }
+
+    assertThat(old.command()).contains(Refusal.NO_LOGIN);
+    assertThat(from("h0", old)).contains(Refusal.BARRED);
+  }
+
+  @Test
   void itRetiresNoNameAndALineInDoubtNeedsOnlyALogin() {
     goBackToBeforeTheUpgrade();
     Session lost = shard.mint("alice", ios);

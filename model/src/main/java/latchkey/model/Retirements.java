@@ -184,12 +184,7 @@ public record Retirements(
             devices,
             tenures,
             salt)
-        .with(subjects, it -> closed(it, index, saw), tenures);
-  }
-
-  /** A hand-over that is merely the upgrade's ends with a close. */
-  private Retirement closed(Retirement names, long index, long saw) {
-    return (isHandedOverByTheUpgrade(names) ? names.handedOver(0) : names).closed(index, saw);
+        .with(subjects, it -> it.closed(index, saw), tenures);
   }
 
   /** After a change that may have moved, added or removed the devices of these names. */

@@ -33,11 +33,7 @@ public record HandedOverLines(LoginBook book, Judge judge) {
     if (since == 0) {
       return false;
     }
-    // A connection can open another session after its last stop record.
-    return book.logOf(line, judge).rows().stream().anyMatch(row -> isATokens(row, judge.view()))
-        || (line.kind() == LineKind.SHARED && hasAnEndedRadiusShell(line, since))
-        || (!judge.view().retirements().isHandedOverByTheUpgrade(namesOf(line))
-            && mayHaveForgottenOne(line, since, loss))
+    return isBarred(line, since, loss)
         || (isInDoubt(line, since, loss) && !linesOf(line).isTaken(book.kept(line), since));
   }
 
@@ -54,8 +50,12 @@ public record HandedOverLines(LoginBook book, Judge judge) {
     if (left.size() < log.rows().size()) {
       book.keep(log.with(left, log.sessions()), judge.nowMs());
     }
-    if (isInDoubt(line, since, loss) || radiusLinesOf(line).findAny().isPresent()) {
-      book.keep(linesOf(line).withTaken(book.kept(line), since), judge.nowMs());
+    // On a barred line the login is refused after all.
+    if (!isBarred(line, since, loss)
+        && (isInDoubt(line, since, loss) || radiusLinesOf(line).findAny().isPresent())) {
+      book.keep(
+          linesOf(line).withTaken(book.kept(line), since, () -> listedOn(line.device())),
+          judge.nowMs());
     }
   }
 
@@ -88,6 +88,21 @@ public record HandedOverLines(LoginBook book, Judge judge) {
    */
   private static boolean isATokens(Row row, View view) {
     return row.isNamed() || row.sinceIndex() < Math.max(1, view.retirements().era().handedOverAt());
+  }
+
+  private boolean isBarred(Line line, long since, Loss loss) {
+    // A connection can open another session after its last stop record.
+    return book.logOf(line, judge).rows().stream().anyMatch(row -> isATokens(row, judge.view()))
+        || (line.kind() == LineKind.SHARED && hasAnEndedRadiusShell(line, since))
+        || (!judge.view().retirements().isHandedOverByTheUpgrade(namesOf(line))
+            && mayHaveForgottenOne(line, since, loss));
+  }
+
+  private Stream<Line> listedOn(String device) {
+    return book.table().on(device).stream()
+        .map(EntryTable.Shelved::entry)
+        .filter(it -> it instanceof LineLog log && log.line().number() == 0 && log.mayBeOpen())
+        .map(Entry::line);
   }
 
   private boolean isInDoubt(Line line, long since, Loss loss) {

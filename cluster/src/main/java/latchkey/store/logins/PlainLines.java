@@ -1,6 +1,10 @@
 package latchkey.store.logins;
 
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import latchkey.model.Digest;
 import latchkey.model.Line;
 import latchkey.store.tables.Lists;
@@ -21,6 +25,7 @@ record PlainLines(
     implements Entry {
   private static final int MOST_IDLE = 32;
   private static final int MOST_TAKEN = 256;
+  private static final int MOST_LISTED = 1024;
 
   static PlainLines none(String device) {
     return new PlainLines(Note.lineOf(device, "", false), List.of(), false, List.of(), 0);
@@ -41,13 +46,18 @@ record PlainLines(
     return new PlainLines(line, more, full, taken, takenSince);
   }
 
-  PlainLines withTaken(Line other, long handedOverAt) {
+  /** When there are too many, it drops the oldest that has no listed shell. */
+  PlainLines withTaken(Line other, long handedOverAt, Supplier<Stream<Line>> listed) {
     Digest hash = hashOf(other);
     List<Digest> others =
         takenSince == handedOverAt ? Lists.keeping(taken, it -> !it.equals(hash)) : List.of();
-    List<Digest> all =
-        Lists.plus(others.size() < MOST_TAKEN ? others : Lists.without(others, 0), hash);
-    return new PlainLines(line, idle, crowded, all, handedOverAt);
+    if (others.size() >= MOST_TAKEN) {
+      Set<Digest> open = listed.get().map(PlainLines::hashOf).collect(Collectors.toSet());
+      int spare = Lists.indexOf(others, it -> !open.contains(it));
+      boolean grows = spare == Lists.NOWHERE && others.size() < MOST_LISTED;
+      others = grows ? others : Lists.without(others, Math.max(0, spare));
+    }
+    return new PlainLines(line, idle, crowded, Lists.plus(others, hash), handedOverAt);
   }
 
   private static Digest hashOf(Line line) {

@@ -62,7 +62,9 @@ record CommandCheck(Judge judge, Names names, Lines lines) {
             .tally()
             .check(
                 atStakeIn(request, login),
-                request.outcome().isYes() || hasACause(request, login),
+                request.outcome().isYes()
+                    || hasACause(request, login)
+                    || new Wakes(judge, lines).mayRepeat(request, login),
                 () -> request + " for " + shell);
       }
     }

@@ -1,5 +1,6 @@
 package latchkey.simulation.check;
 
+import java.util.Set;
 import java.util.stream.Stream;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Login;
@@ -9,6 +10,8 @@ import latchkey.simulation.world.Outcome;
 record Wakes(Judge judge, Lines lines) {
   private static final long WAKE_MS = 70;
   private static final long LONG_STOP_MS = 1000;
+  private static final Set<Outcome> BY_A_MARK =
+      Set.of(Outcome.REVOKED, Outcome.LOCKED, Outcome.DEVICE_LOCKED);
 
   /** Whether this server may have seen a mark end an earlier login on the line, in those words. */
   boolean mayRepeat(Attempt<?> denial, Login login) {
@@ -23,9 +26,9 @@ record Wakes(Judge judge, Lines lines) {
   private boolean shows(Attempt<?> earlier, Login other, Attempt<?> denial) {
     return earlier.server() == denial.server()
         && earlier.endedMs() <= denial.endedMs()
-        && (earlier.outcome() == denial.outcome()
+        && ((earlier.outcome() == denial.outcome() && denial.outcome() != Outcome.NO_LOGIN)
             || (earlier.outcome().isYes()
-                && denial.outcome() == Outcome.REVOKED
+                && BY_A_MARK.contains(denial.outcome())
                 && judge.revocations().mayKill(other.mint(), denial.endedMs())));
   }
 
