@@ -19,7 +19,7 @@ Asking the shard had been rejected because it forgets. But it knows when it does
 **Cost.** One number for each such device. Its old passwords need the shard, and each of their commands takes an entry in its log. A lost stop record bars a shared line until it is closed.
 
 **What is left.** A connection that is kept open with no session is forgotten once its login expires, and its next session is the upstream's to judge. The close had the same hole, since nothing lists such a connection.
-A device that gained its upstream below level 6 has no note.
+A device that gained its upstream below level 6 has no note. [Both were mended later](n-a-tokens-shell-passes-for-the-upstreams.md).
 
 **A wrong guess.** I first retired the names of any record with a lineage. A new address gives it one too, but a host keeps its lines through that.
 
