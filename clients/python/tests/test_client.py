@@ -47,12 +47,14 @@ class ClientTest(unittest.TestCase):
         self.sign_ins = 0
         self.mints: list[str] = []
 
-    def serve(self, region: str, *replies: dict[str, Any]) -> str:
+    def serve(self, region: str, *replies: dict[str, Any], keeps: bool = False) -> str:
         """Returns the URL of a server that gives these replies to its mints."""
         left = list(replies)
         test = self
 
         class Handler(BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1" if keeps else "HTTP/1.0"
+
             def do_GET(self) -> None:
                 self.answer({"region": region})
 
@@ -120,6 +122,19 @@ class ClientTest(unittest.TestCase):
             script = f"import latchkey; latchkey.Client('{url}').token('core')"
             subprocess.run([sys.executable, "-c", script], check=True, timeout=30)
         self.assertEqual(self.mints, ["west", "west"])
+
+    def test_a_connection_is_kept_but_not_for_so_long_that_a_firewall_forgets_it(self) -> None:
+        url, now = self.serve("west", *[MINTED] * 3, keeps=True), time.monotonic
+        with (
+            Client(url) as client,
+            patch("socket.create_connection", wraps=socket.create_connection) as dial,
+        ):
+            client.token("core")
+            client.token("core")
+            self.assertEqual(dial.call_count, 1)
+            with patch("time.monotonic", lambda: now() + 31):
+                client.token("core")
+            self.assertEqual(dial.call_count, 2)
 
     def test_a_link_is_not_followed(self) -> None:
         url = self.serve("west", MINTED, MINTED)

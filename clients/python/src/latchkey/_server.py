@@ -18,6 +18,8 @@ Json = dict[str, Any]
 
 _CONNECT_S = 2.0
 _SILENT_FOR_S = 30.0
+# A firewall may forget an idle connection without a word, and a request on it would hang.
+_IDLE_S = 30.0
 _MAX_REPLY_BYTES = 65536
 _REPLY_FIELDS = {
     "/v1/sign-ins": ("credential",),
@@ -49,7 +51,7 @@ class Server:
         self._tls = tls
         self._silent_until = 0.0
         self._look_up: LookUp | None = None
-        self._idle: dict[int, list[http.client.HTTPSConnection]] = {}
+        self._idle: dict[int, list[tuple[float, http.client.HTTPSConnection]]] = {}
 
     @property
     def is_silent(self) -> bool:
@@ -82,7 +84,7 @@ class Server:
                     continue  # The server closed it while it was idle.
                 raise self._silence(error) from None
             if response.isclosed() and not response.will_close:
-                self._idle.setdefault(os.getpid(), []).append(connection)
+                self._idle.setdefault(os.getpid(), []).append((time.monotonic(), connection))
             else:
                 connection.close()
             self._silent_until = 0.0
@@ -94,10 +96,13 @@ class Server:
 
     def _take_idle(self) -> http.client.HTTPSConnection | None:
         """Only this process's: two that shared a TLS stream would corrupt it."""
-        try:
-            return self._idle[os.getpid()].pop()
-        except LookupError:
-            return None
+        with suppress(LookupError):
+            while True:
+                since, connection = self._idle[os.getpid()].pop()
+                if time.monotonic() - since < _IDLE_S:
+                    return connection
+                connection.close()
+        return None
 
     def _connect(self, timeout_s: float) -> http.client.HTTPSConnection:
         host, port = self._address

@@ -17,6 +17,8 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
 import java.net.URI;
 import java.security.cert.CertificateException;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One kept connection to a server, with at most one request in flight. */
 final class ClientConnection extends SimpleChannelInboundHandler<FullHttpResponse> {
+  /** A firewall may forget an idle connection without a word, and a request on it would hang. */
+  static final int IDLE_S = 30;
+
   private final URI server;
   private final Consumer<ClientConnection> onFree;
   private boolean used;
@@ -42,6 +47,14 @@ final class ClientConnection extends SimpleChannelInboundHandler<FullHttpRespons
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     channel = context.channel();
+    context.pipeline().addBefore(context.name(), null, new IdleStateHandler(0, 0, IDLE_S));
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent && pending == null) {
+      context.close();
+    }
   }
 
   boolean isOpen() {

@@ -1,5 +1,7 @@
 package latchkey.client;
 
+import static java.util.Comparator.comparingInt;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -43,6 +46,7 @@ final class Pool {
   private static final int UNUSED_MS = 6_000;
 
   private static final int DIAL_TIMEOUT_MS = 3_000;
+  private static final int LEAST_DIAL_MS = 1_000;
   private static final int HANDSHAKE_TIMEOUT_MS = 6_000;
   private static final int MAX_RESPONSE_BYTES = 1 << 30; // a whole inventory's diff
 
@@ -59,7 +63,12 @@ final class Pool {
     }
   }
 
+  interface Names {
+    InetAddress[] addressesOf(String host) throws UnknownHostException;
+  }
+
   private final URI server;
+  private final Names names;
   private final boolean urgent;
   private final SslContext tls;
   private final EventLoop loop;
@@ -68,7 +77,15 @@ final class Pool {
   private int dialling;
   private int open;
 
+  /** Those of the name's addresses that have failed, with the latest last. */
+  private final List<InetAddress> failed = new ArrayList<>();
+
   Pool(URI server, boolean urgent, SslContext tls, EventLoop loop) {
+    this(server, urgent, tls, loop, InetAddress::getAllByName);
+  }
+
+  Pool(URI server, boolean urgent, SslContext tls, EventLoop loop, Names names) {
+    this.names = names;
     this.urgent = urgent;
     this.server = server;
     this.tls = tls;
@@ -130,34 +147,53 @@ final class Pool {
 
   private void lookUp() {
     try {
-      InetAddress address = InetAddress.getAllByName(server.getHost())[0];
-      loop.execute(() -> connect(address));
+      List<InetAddress> addresses = List.of(names.addressesOf(server.getHost()));
+      loop.execute(() -> connect(addresses));
     } catch (UnknownHostException e) {
       loop.execute(() -> dialFailed(e, false));
     }
   }
 
-  private void connect(InetAddress address) {
+  /** The addresses share one dial's time, so that another server is not tried much later. */
+  private void connect(List<InetAddress> addresses) {
+    failed.retainAll(addresses);
+    connect(
+        addresses.stream().sorted(comparingInt(failed::indexOf)).toList(),
+        Math.max(LEAST_DIAL_MS, DIAL_TIMEOUT_MS / addresses.size()));
+  }
+
+  private void connect(List<InetAddress> addresses, int timeoutMs) {
+    InetAddress address = addresses.getFirst();
     int port = server.getPort() < 0 ? 443 : server.getPort();
     var connection = new ClientConnection(server, this::release);
     ChannelFuture connected =
         new Bootstrap()
             .group(loop)
             .channel(NioSocketChannel.class)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, DIAL_TIMEOUT_MS)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMs)
             .handler(connection)
             .connect(address, port);
     connected.addListener(
         _ -> {
           if (connected.isSuccess()) {
-            secure(connected.channel(), port, connection);
+            secure(connected.channel(), address, port, connection);
+            return;
+          }
+          tryLast(address);
+          if (addresses.size() > 1) {
+            connect(addresses.subList(1, addresses.size()), timeoutMs);
           } else {
             dialFailed(connected.cause(), false);
           }
         });
   }
 
-  private void secure(Channel channel, int port, ClientConnection connection) {
+  private void tryLast(InetAddress address) {
+    failed.remove(address);
+    failed.add(address);
+  }
+
+  private void secure(Channel channel, InetAddress address, int port, ClientConnection connection) {
     long connectedNanos = System.nanoTime();
     SslHandler handler = tls.newHandler(channel.alloc(), server.getHost(), port);
     handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
@@ -174,6 +210,7 @@ final class Pool {
         .addListener(
             handshake -> {
               if (!handshake.isSuccess()) {
+                tryLast(address);
                 Throwable cause = handshake.cause();
                 dialFailed(cause, cause instanceof IOException && !(cause instanceof SSLException));
                 return;

@@ -4,30 +4,76 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class PoolTest {
+  private static final Transport.Request STATUS =
+      new Transport.Request("/v1/status", null, null, Duration.ofMinutes(1));
+
   @Test
   void aServerThatHangsInTheHandshakeIsSilentAndNotBusy() throws IOException {
     var threads = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     try (var hung = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
       URI server = URI.create("https://127.0.0.1:" + hung.getLocalPort());
       var pool = new Pool(server, false, SslContextBuilder.forClient().build(), threads.next());
-      var request = new Transport.Request("/v1/status", null, null, Duration.ofMinutes(1));
 
-      assertThatThrownBy(pool.send(request)::join)
+      assertThatThrownBy(pool.send(STATUS)::join)
           .cause()
           .isInstanceOfSatisfying(
               NoAnswerException.class, it -> assertThat(it.turnedAway()).isFalse());
     } finally {
       var _ = threads.shutdownGracefully();
     }
+  }
+
+  @Test
+  void aNamesNextAddressIsDialledIfTheFirstRefuses() throws IOException {
+    var threads = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    InetAddress[] addresses = {
+      InetAddress.ofLiteral("127.0.0.2"), InetAddress.ofLiteral("127.0.0.1")
+    };
+    try (var second = new ServerSocket(0, 1, addresses[1])) {
+      second.setSoTimeout(20_000);
+      URI server = URI.create("https://shared.invalid:" + second.getLocalPort());
+      var tls = SslContextBuilder.forClient().build();
+
+      var _ = new Pool(server, false, tls, threads.next(), _ -> addresses).send(STATUS);
+
+      try (var dialled = second.accept()) {
+        assertThat(dialled.getInputStream().read()).as("a handshake").isEqualTo(22);
+      }
+    } finally {
+      var _ = threads.shutdownGracefully();
+    }
+  }
+
+  @Test
+  void anIdleConnectionIsClosedButNotOneThatAwaitsAnAnswer() {
+    var connection = new ClientConnection(URI.create("https://127.0.0.1"), _ -> {});
+    var channel = new EmbeddedChannel(connection);
+    connection.carry(STATUS, new CompletableFuture<>());
+
+    channel.advanceTimeBy(2 * ClientConnection.IDLE_S, TimeUnit.SECONDS);
+    channel.runPendingTasks();
+    channel.writeInbound(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK));
+    assertThat(connection.isOpen()).isTrue();
+
+    channel.advanceTimeBy(ClientConnection.IDLE_S, TimeUnit.SECONDS);
+    channel.runPendingTasks();
+    assertThat(connection.isOpen()).isFalse();
+    channel.finishAndReleaseAll();
   }
 }
