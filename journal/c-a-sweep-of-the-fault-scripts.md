@@ -7,7 +7,7 @@ Each had a lab on four CPUs, which light scripts shared in pairs, and a network 
 |---|--:|--:|
 | The 126, and two variants | 128 | 119, one of them only when run again alone |
 | Those of the next testers' finds | 28 | 26 |
-| Those of bugs that were fixed before 0.5.0, and four variants | 13 of 155 | 13 |
+| Those of bugs that were fixed before 0.5.0, and four variants | 155 | 155, [eight of them](#the-older-scripts) only when run again |
 
 ## What did not exit 0
 
@@ -20,7 +20,20 @@ Each had a lab on four CPUs, which light scripts shared in pairs, and a network 
 | A local lock in a drained region | It expects one row for the lock, and the fix lists it in both regions that hold it. A copy that allows that passes every check |
 | A command that never learns that a server hangs | A second lock took 5.1 s beside another lab, where the script allows 4. It passed alone. We did not trace the 5.1 s |
 
-Another model fixer found that an older script's set-up no longer holds, because the command now remembers a silent server. `faults/security-unlock-fails-over-past-a-newer-lock.py` clears that memory between its rounds, and checks the same.
+## The older scripts
+
+The last 142 ran at a04ce9b5, four or five at a time, on CPUs that other labs and builds kept full. 134 exited 0. Seven of the others did so when they were run again at the same commit with no other script beside them. None showed a regression.
+
+| Script | Its first run |
+|---|---|
+| `denial-name-service-is-down` | 25 good requests failed while a second member restarted. The script's own recorder stalled for 622 ms then |
+| `overload-long-records-hold-up-logins` | Two of a bystander's records timed out |
+| `crash-damaged-snapshot-blocks-a-refill`, `denial-heal-by-image-beside-a-hung-member` | A request of the set-up timed out |
+| `denial-shard-leader-without-its-witness` | A mint of the set-up was refused |
+| `loss-member-with-a-wrong-clock-deletes-its-copies` | The set-up found one whole copy of its records after 2 s, and wants two |
+| `permit-rename-escapes-a-local-lock` | The set-up races a cut against a rename, and the region already knew the new name |
+
+We blame the full CPUs, and traced none of them. The eighth was `security-unlock-fails-over-past-a-newer-lock`. It exits 0 since a run of the command that reaches no server remembers none as silent, so our copy of it is gone.
 
 ## A mistake of our own
 

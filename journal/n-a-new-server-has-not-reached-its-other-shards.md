@@ -12,4 +12,5 @@ The logs do not say which shard the device had, and we did not repeat the failur
 
 ## The fix
 
-Such a server now asks each of its region's other shards once before it opens its ports, for at most 3 s. With one shard nothing changes. The fix has no test but `GrowIT`.
+Such a server now asks each of its region's other shards once before it opens its ports, for at most 3 s. With one shard nothing changes. Three cases of `OpeningTest` hold that wait: it lasts while a shard is slow, ends when the shard answers, and ends without one that is down.
+They call it directly, so only `GrowIT` covers the call in `ServerNode`.
