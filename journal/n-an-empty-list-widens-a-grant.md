@@ -11,4 +11,4 @@ Both are now refused, and the error says to leave the field out. `export` leaves
 
 **Cost.** An export of 0.5.0, or a listing, that has such a grant needs that one edit before it applies to a cluster which lacks the grant.
 
-**Tests.** `ChangePlanTest.anEmptyListOfDeviceGroupsWidensNoGrant` and `norDoesOneAddAWideGrant`.
+**Tests.** `ChangePlanTest.anEmptyListOfDeviceGroupsWidensNoGrant` and `anEmptyListAddsNoWideGrant`.

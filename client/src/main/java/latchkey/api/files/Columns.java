@@ -105,6 +105,15 @@ final class Columns {
         : headings.stream().filter(it -> !it.isEmpty() && !isOfOurOwn(squeezed(it))).toList();
   }
 
+  /** Spreadsheets add empty columns, so one with no heading is named only if it has a value. */
+  void noteUnheadedCells(List<String> row) {
+    for (int at = 0; at < row.size() && !exported; at++) {
+      if (headings.get(at).isEmpty() && !row.get(at).isEmpty()) {
+        estate.unreadColumns.add("(number %d, with no heading)".formatted(at + 1));
+      }
+    }
+  }
+
   /** Whether a table in our own format has this column read. A site can give a row its region. */
   private boolean isOfOurOwn(String name) {
     return OwnHeader.isAField(name) || (name.equals("site") && !estate.how.regions().isEmpty());

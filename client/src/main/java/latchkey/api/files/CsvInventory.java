@@ -109,6 +109,7 @@ final class CsvInventory {
           origin,
           "This row has fewer cells than the header. Give it a separator for each empty cell, and check that the file was not cut short.");
     } else if (!isEmpty) {
+      columns.noteUnheadedCells(cells);
       columns.noteLastCell(cells, lastCells);
       columns.device(cells).ifPresent(device -> estate.add(RecordKind.DEVICE, device, origin));
       if (++rowsRead % ROWS_BETWEEN_REPORTS == 0) {

@@ -148,6 +148,14 @@ class EstateFilesTest {
   }
 
   @Test
+  void aColumnWithNoHeadingIsNamedIfItHasAValue() throws IOException {
+    String wider = CSV.replace("secret", "secret,,").replace("0123", "0123,,lab");
+
+    assertThat(read("a.csv", wider.getBytes(UTF_8)).unreadColumns)
+        .containsExactly("(number 8, with no heading)");
+  }
+
+  @Test
   void anyOtherLastRowNeedsNoLineEnd() throws IOException {
     String tags = "Name,Platform,Region,IP Address,Tags\nr1,ios,west,192.0.2.1/24,";
 

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns grants from the API's form into the model's, and back. */
 final class GrantSpecs {
-  private static final Instant FIRST_TIME = Instant.parse("2000-01-01T00:00:00Z");
-  private static final Instant END_OF_TIMES = Instant.parse("+10000-01-01T00:00:00Z");
+  private static final long FIRST_MS = Instant.parse("2000-01-01T00:00:00Z").toEpochMilli();
+  private static final long LAST_MS = Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
 
   private GrantSpecs() {}
 
@@ -90,12 +90,10 @@ final class GrantSpecs {
     }
     try {
       OffsetDateTime time = OffsetDateTime.parse(text.replace(' ', 'T'));
-      // An export writes it in UTC.
-      Instant instant = time.toInstant();
-      if (instant.isBefore(FIRST_TIME) || !instant.isBefore(END_OF_TIMES)) {
+      if (time.getYear() < 2000 || time.getYear() > 9999) {
         throw Refused.invalid("'" + field + "' must be in the years 2000 to 9999.");
       }
-      return instant.toEpochMilli();
+      return withinTheYears(time.toInstant().toEpochMilli());
     } catch (DateTimeParseException _) {
       throw Refused.invalid(
           "'%s' is a time with its offset, like 2027-03-01T22:00:00Z or 2027-03-01T22:00:00-05:00."
@@ -126,6 +124,11 @@ final class GrantSpecs {
   }
 
   private static @Nullable String text(long timeMs) {
-    return timeMs == 0 ? null : Instant.ofEpochMilli(timeMs).toString();
+    return timeMs == 0 ? null : Instant.ofEpochMilli(withinTheYears(timeMs)).toString();
+  }
+
+  /** An export writes a time in UTC, where the first and last hours may be of another year. */
+  private static long withinTheYears(long timeMs) {
+    return Math.clamp(timeMs, FIRST_MS, LAST_MS);
   }
 }

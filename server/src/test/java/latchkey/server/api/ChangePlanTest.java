@@ -11,6 +11,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -708,7 +709,14 @@ class ChangePlanTest {
   }
 
   @Test
-  void norDoesOneAddAWideGrant() {
+  void theEndOfTimeInAnyZoneIsTakenAndCanBeReadBack() {
+    long endMs = GrantSpecs.timeMs("9999-12-31T23:59:59-05:00", "until");
+
+    assertThat(GrantSpecs.timeMs(Instant.ofEpochMilli(endMs).toString(), "until")).isEqualTo(endMs);
+  }
+
+  @Test
+  void anEmptyListAddsNoWideGrant() {
     apply("'roles': [{'name': 'r', 'privilege': 1, 'rules': []}]");
 
     assertThatThrownBy(
