@@ -36,6 +36,7 @@ It does not count the log's index as heard, because the log may lack a change th
 - That would bring back, at every later restore, a lock that the first restore saved and an admin released, since no record ties the two. One is passed over if an era has begun since it was taken, and its subject is locked or was unlocked later. To pass over every lock with a later unlock was simpler, but an admin who follows the manual also locks the subject elsewhere, and may release that one in the cut.
 - A model tester of the upgrade renamed a box beyond the cut, and the saved lock stayed on the old name. A lock that is made late now also goes on each record that has taken the box or the person. A `local_lock` record gives its region's index for that. With one from 0.5.0, every box that ever had the name counts.
 - The same tester rebuilt a region whose server, with the only copy of a lock's record, started half a minute later. Empty members answer, so the reading had ended. It now goes on while records are known to be missing, or a server has not reported since the override. The directory's last word of a server may be too old to show what it has.
+- A model tester of this fix revoked a thief's key, and the override made the thief's held lock global. The record now names the author's key, and a revoked key, sign-in or principal counts as a lock on the author did. Any mere doubt still saves the lock.
 - The directory notes each enrolment under its invitation, so the end of a disk is known for it as for any request. That replaced the guess that an enrolment is lost only if an earlier change was. A saved local lock needs no note: it is made again unless it stands at that index or was released.
 
 **What is left.** An override below level 6 reads nothing. That level's directory takes no denial from a server without an admin's sign-in, and it is frozen.

@@ -29,6 +29,7 @@ import latchkey.model.Marks;
 import latchkey.model.Need;
 import latchkey.model.Prefix;
 import latchkey.model.Refused;
+import latchkey.model.Retirement;
 import latchkey.model.Subject;
 import latchkey.server.api.RecordedEdits;
 import latchkey.server.api.RecordedEdits.Recorded;
@@ -44,7 +45,7 @@ public final class Replay {
   private final Mirror mirror;
   private final LockOrigins origins;
   private final RecordedEdits planner;
-  private final long firstIndex;
+  private final View first;
   private final Set<String> notes = new LinkedHashSet<>();
 
   /** An import can bring thousands of these, which must not bury the others. */
@@ -56,7 +57,7 @@ public final class Replay {
     this.origins = origins;
     this.mirror = mirror;
     this.planner = planner;
-    firstIndex = mirror.index();
+    first = mirror.view();
   }
 
   /** Returns how many changes the records tell of. */
@@ -98,8 +99,7 @@ public final class Replay {
               || (!lock.wasOffered() && known.lockOn(subject) != 0))) {
         continue;
       }
-      if (hadTheRight(lock.record(), subject)
-          && known.lockOn(Subject.principal(authorOf(lock.record()))) == 0) {
+      if (hadTheRight(lock.record(), subject) && !wasRevoked(lock.record())) {
         marks.add(new Mark(Mark.Kind.LOCK, subject, lock.number()));
         notes.add(
             subject.id()
@@ -114,10 +114,22 @@ public final class Replay {
     write(List.copyOf(marks));
   }
 
+  /** Whether the author of this local lock surely was. An era drops the marks on sign-ins. */
+  private boolean wasRevoked(Map<String, String> lock) {
+    Marks marks = mirror.view().marks();
+    Retirement names = first.retirements().ofPrincipal(authorOf(lock));
+    long basis = LaterRecords.number(field(lock, "basis"));
+    return marks.lockOn(Subject.principal(authorOf(lock))) != 0
+        || subjectOf(field(lock, "key")).filter(marks::isRevokedForGood).isPresent()
+        || subjectOf(field(lock, "sign_in")).filter(names.revoked()::contains).isPresent()
+        // Only a mark on the principal itself sets both.
+        || (basis != 0 && names.sweptAt() > basis && names.outlived() == names.sweptAt());
+  }
+
   /** A lock on each other record that has taken what this one had at the index. */
   private List<Mark> passedOn(Subject subject, long index, Heirs heirs) {
     // A change that is made again may get a lower index than it had.
-    List<Subject> others = heirs.of(subject, Math.min(index, firstIndex)).toList();
+    List<Subject> others = heirs.of(subject, Math.min(index, first.index())).toList();
     others.forEach(
         it -> notes.add("%s is locked, because it was %s.".formatted(it.id(), subject.id())));
     return others.stream().map(it -> new Mark(Mark.Kind.LOCK, it, 0)).toList();

@@ -282,6 +282,7 @@ public final class LocalLocking {
   }
 
   private CompletableFuture<?> audit(LocalLock lock, String requestId, String reason) {
+    SignIn by = lock.by();
     return Stake.RESCUE.record(
         core,
         "local_lock",
@@ -295,6 +296,8 @@ public final class LocalLocking {
         requestId,
         "local_lock",
         Long.toString(lock.number()),
+        "key",
+        by.keySerial() == 0 ? "" : Subject.key(by.principal(), by.keySerial()).id(),
         "basis",
         Long.toString(lock.index()));
   }

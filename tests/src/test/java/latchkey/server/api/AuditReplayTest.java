@@ -484,6 +484,48 @@ class AuditReplayTest {
   }
 
   @Test
+  void unlessItsAuthorWasRevoked() {
+    addAnAdmin();
+    Subject key = Subject.key("boss", 7);
+    Subject signIn = new SignIn("boss", 8, 0, 0, 0).subject();
+    String other = new SignIn("boss", 9, 0, 0, 0).subject().id();
+    String basis = "" + restored.index();
+    restored.step(new Delta.Marked(List.of(Mark.revoke(key), Mark.revoke(signIn))));
+    beginAnEra();
+    record(
+        "local_lock",
+        "subject",
+        ALICE.id(),
+        "sign_in",
+        other,
+        "key",
+        key.id(),
+        "local_lock",
+        "" + (SURVIVING + 2));
+    lockLocally(Subject.principal("backup"), signIn.id(), SURVIVING + 1);
+    record(
+        "local_lock",
+        "subject",
+        "device:core-1",
+        "sign_in",
+        other,
+        "basis",
+        basis,
+        "local_lock",
+        "" + (SURVIVING + 3));
+
+    View before = restored.view();
+
+    replay();
+    assertThat(locked()).containsExactly(Subject.device("core-1"));
+
+    restored.jumpTo(before);
+    restored.step(new Delta.Marked(List.of(Mark.revoke(Subject.principal("boss")))));
+    replay();
+    assertThat(locked()).isEmpty();
+  }
+
+  @Test
   void andPutsItOnTheBoxsNewName() {
     String admin = addAnAdmin();
     lost.jumpTo(restored.view());
