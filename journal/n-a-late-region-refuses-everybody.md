@@ -37,6 +37,8 @@ Once it binds, rounds confirm on it, so the region serves whether or not a cut f
 
 A region learns of a change up to 0.45 s after its save, and of a cut only afterwards. So a mark that was 2 s old at the cut could seem younger, and was permitted. When a cut is found, whatever has been lacking for 1.1 s therefore binds too.
 
+A member at first forgot that it was cut off whenever it had just stalled for 0.5 s. A starved one then took what a heal brought for overdue, and put a flood's owners in doubt at once. Only a stall of 2 s now counts.
+
 ## The members are down, and the servers restart
 
 A server kept what it had fetched for a silent witness only in memory. It now also writes that beside its snapshots, and takes no lease until the witness has it.

@@ -25,6 +25,9 @@ final class HandedPages {
 
   private static final long WAKING_MS = 3000;
 
+  /** After one, an old confirmation shows no cut. A starved member has many shorter ones. */
+  private static final long LONG_STALL_MS = 2000;
+
   /** What was saved during a cut is due only this long after the heal (P6). */
   private static final long HEALED_MS = 10_000;
 
@@ -35,6 +38,7 @@ final class HandedPages {
   private final List<Page> kept = new ArrayList<>();
   private long ranAtMs;
   private long wokeAtMs = Long.MIN_VALUE / 2;
+  private long stalledAtMs = Long.MIN_VALUE / 2;
 
   /** When this member last ran while its log went on and no round confirmed. */
   private long cutAtMs = Long.MIN_VALUE / 2;
@@ -99,8 +103,9 @@ final class HandedPages {
   private void noteRunning() {
     long nowMs = loop.monotonicMs();
     wokeAtMs = nowMs - ranAtMs > STILL_MS ? nowMs : wokeAtMs;
+    stalledAtMs = nowMs - ranAtMs > LONG_STALL_MS ? nowMs : stalledAtMs;
     ranAtMs = nowMs;
-    if (nowMs - wokeAtMs >= WAKING_MS
+    if (nowMs - stalledAtMs >= WAKING_MS
         && !isTheLogStill()
         && state.outages.lastEntryMs() - state.confirmedAtMs() > WAKING_MS) {
       cutAtMs = nowMs;

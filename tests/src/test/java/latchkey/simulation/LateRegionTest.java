@@ -197,6 +197,26 @@ class LateRegionTest {
   }
 
   @Test
+  void norDoesAHealThatFindsTheWitnessStarved() {
+    Shell shell = west.logIn(MONITOR, ROUTER);
+    world.cutOff(WEST);
+    flood(world, MONITOR, 0);
+    thinTheLink();
+    for (int stall = 0; stall < 12; stall++) {
+      world.witness(WEST).forEach(it -> it.process().pause());
+      world.runFor(ofMillis(600));
+      world.witness(WEST).forEach(it -> it.process().resume());
+      world.runFor(ofMillis(900));
+    }
+
+    world.heal();
+    world.runFor(ofSeconds(3));
+
+    assertThat(shell.run(COMMAND)).isIn(PERMITTED, NO_LEASE);
+    assertThat(west.server().broker().knowledge().doubts(MONITOR, ROUTER.name())).isFalse();
+  }
+
+  @Test
   void aHealsFloodThatNeverEndsDeniesNobodyElse() {
     Shell revoked = west.logIn(MONITOR, ROUTER);
     world.cutOff(WEST);
