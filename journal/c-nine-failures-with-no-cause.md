@@ -10,7 +10,7 @@ A model's audit of the fault tests at 0.5.0 listed nine failures that nobody had
 | `denial-paused-server-denies-what-it-held.py` denied one command | Two runs on four CPUs, one of them at 64363f3b | Not repeated. [K136](k136-the-drill-that-denied-two-commands.md) and K138 have since fixed two causes of such a denial |
 | Three of 100 seeds with notices forced on | The trial was made again, as below | The denial as `barred` did not come back in 100 seeds. Five seeds had a failed mint |
 | `UpgradeIT` from 0.1.0 refused three good codes | Two runs of the suite at level 6, on its eight CPUs | Not repeated. [Its cause](codes-refused-at-the-commit.md) has a fix and a unit test, and is still inferred. It needs a quick machine, and we did not check that these runs reached the commit soon enough |
-| `DrillIT` on eight CPUs | Not tried on eight. Two runs of the suite passed on sixteen | No cause. Its load ran 0.96 s late then |
+| `DrillIT` on eight CPUs | One run of all four cases on eight CPUs, which were 81% busy, with the quick compiler that small lanes now get | Not repeated. Its load ran 0.96 s late then |
 | The light independent check | One run at a04ce9b5 on four CPUs, which were 90% busy | Not repeated |
 | `GrowIT` on four CPUs | Three runs on eight, and one at a04ce9b5 on four | **One on eight failed in the same way, and the one on four failed otherwise**, as below |
 | `StandInIT` on four CPUs | One run at a04ce9b5 on four CPUs, which were 88% busy | Not repeated. The change that it failed beside was dropped |

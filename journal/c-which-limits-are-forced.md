@@ -14,7 +14,7 @@ A model fixer that wrote none of the rows read each against the list of promises
 | A loss of power ends unspent tokens | Forced in a cut. A connected region could tell by recording each spend in another region, at a round trip for each login. So it is a known issue too |
 | A woken server | The denial is forced. The 0.1 s before it are a choice, and a known issue |
 | A closed plain name; an IOS record that takes an address; a restored witness; a region that was off; two restores; an undated unlock | Forced as each row words it. The README lists them too, some in a wider form that is not forced |
-| The other eleven | Forced. In each, the deciding fact is on a device, in another region or in someone's intent |
+| The other ten | Forced. In each, the deciding fact is on a device, in another region or in someone's intent |
 | A job with no folder that it can write | New, and all that is left of a known issue |
 
 ## Excuses
