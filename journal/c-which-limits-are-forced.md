@@ -40,3 +40,13 @@ Only `Truth.dueIndex` among them could hide a permit. The drill and the independ
 | P11, 0.1 s after a pause where it was 0.7 s | Weaker, and not put back. The other 0.6 s bought fewer denials with silence, after which a revoked shell runs |
 | `StandInsTest`, 1,100 ms where it was 100 | Not put back. For one round trip a cut and a heal look the same, so the old limit required a wrong refusal just after a heal. The test also lost its 5 s of grace after the heal, which is stricter |
 | `ControlLoopTest` | Weaker, and not put back. It measures how soon a flood's rate settles and a first flood's delay, and no promise names either. P14's 2 s still hold in every case. The old figures came from the estimate whose errors [refused good mints](k137-a-throttle-that-estimates-nothing.md) |
+
+## Rows that other fixes added since
+
+| Row | Verdict |
+|---|---|
+| The six limits on upstreams and drains | Each names two histories that look the same. The drain's is forced only for a token that is being handed over, and only while tokens must outlive a drain |
+| A region whose link has not carried the names in a change | Forced, and P6 decides. P7 and P10 now lose less to it |
+| `Servers.mayHaveHadNoTime`, on a held connection | Forced only behind a newer packet. The checker does not ask for one, so the row is listed as too wide |
+| `Lines.mayBeOnAnothersPort` | The product now denies less than this excuses, so it is listed too. That makes eleven |
+| `Wakes.mayRepeat` | Forced, since the server cannot know whether it will stop again. It excuses only denials |
