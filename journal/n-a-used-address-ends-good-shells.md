@@ -33,6 +33,12 @@ Each command of such a shell takes two reads, and a log entry for each former re
 
 The shell is denied if its user had a login on the same port of the former record, since that one would send the same requests. It is also denied under a tagged standing name, whose dropped lines leave no note, and once any region has been drained.
 
+## Second pass
+
+A model tester of this fix found that it brought a permit. A closed line was dropped after a token's lifetime, so the former record seemed unused, and the closed shell ran. K110 had named that very case.
+A closed port is now kept like an expired line, and any close of the user's or the former record's names denies. Past `remembered_shells` such lines, the oldest is dropped with no note, and that permit is left. Test: `LoginRightsTest.norDoesTimeHideOneThatWasClosedAndNeverStopped`.
+`logins` shows a shell as live even where this denies it, since its shard cannot tell.
+
 ## Tests
 
 `TakenAddressTest`, `LoginRightsTest.norDoesALoginOnTheSamePortOfTheFormerRecordsNewBoxHideThatShell` and `faults/denial-ios-box-loses-its-shells-at-a-used-address.py`.

@@ -415,8 +415,22 @@ class LoginRightsTest {
     Line port = ended.line.onDevice("other");
 
     assertThat(isUnusedUnder("router", port)).isFalse();
-    shard.closeNamesOf(Subject.device("router"));
-    assertThat(isUnusedUnder("router", port)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"stop, true", "line, false", "name, false"})
+  void norDoesTimeHideOneThatWasClosedAndNeverStopped(String ending, boolean unused) {
+    Session ended = shard.logIn("alice", router).start();
+    shard.logOut(ended.signIn);
+    switch (ending) {
+      case "stop" -> ended.stop();
+      case "line" -> shard.close();
+      default -> shard.closeNamesOf(Subject.principal("alice"));
+    }
+
+    shard.runFor(3 * LIFETIME_MS);
+
+    assertThat(isUnusedUnder("router", ended.line.onDevice("other"))).isEqualTo(unused);
   }
 
   @Test

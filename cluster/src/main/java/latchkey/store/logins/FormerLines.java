@@ -2,13 +2,14 @@ package latchkey.store.logins;
 
 import java.util.stream.Stream;
 import latchkey.model.Line;
+import latchkey.model.LineKind;
 import latchkey.wire.Feature;
 
 /** What a shard knows of shells that a record may have left behind at a former address. */
 public record FormerLines(LoginBook book, Judge judge) {
   /**
    * Whether a shell that logged in under this record could send the port's requests. Any line that
-   * is still kept counts, so that no stop record decides.
+   * is still kept counts, so that no stop record decides. A close of names forgets lines.
    *
    * @param own the port's line is this shard's, and has been judged
    */
@@ -18,6 +19,7 @@ public record FormerLines(LoginBook book, Judge judge) {
             .map(LineLog::line)
             .anyMatch(line -> !(own && line.equals(port)) && mayBe(line, port))
         || !table.linesOf(device, port.user(), true).isEmpty()
+        || judge.closeSaw(port.onDevice(device)) != 0
         || Stream.of(port.user(), "")
             .flatMap(user -> Stream.of(true, false).map(it -> Note.lineOf(device, user, it)))
             .map(line -> table.get(Note.class, line))
@@ -35,13 +37,25 @@ public record FormerLines(LoginBook book, Judge judge) {
     }
     for (Row row : before.rows()) {
       long index = row.terms().index();
-      if (row.listed()
+      if ((row.listed() || wasClosed(row))
           && index < judge.view().names().movedAt(line)
           && !left.rows().contains(row)) {
         Line principals = Note.lineOf(line.device(), line.user(), false);
         book.note(principals, index, judge.mayBeHit(before, row), index - 1, judge.nowMs());
       }
     }
+  }
+
+  /** Whether the line must be kept. Its shell may be open, though an admin has ended its login. */
+  static boolean isAClosedPort(LineLog log, int level) {
+    return log.line().kind() == LineKind.OWN_PORT
+        && log.line().number() == 0
+        && Feature.FINAL_ENDINGS.isOnAt(level)
+        && log.rows().stream().anyMatch(FormerLines::wasClosed);
+  }
+
+  private static boolean wasClosed(Row row) {
+    return row.isNamed() && row.terms().untilMs() == row.terms().atMs();
   }
 
   /** A line of another kind has no port, or no remote address. */

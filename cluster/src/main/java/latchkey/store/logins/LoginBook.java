@@ -369,7 +369,10 @@ public final class LoginBook {
 
   EntryTable.Shelf shelfOf(Entry entry, long nowMs) {
     return switch (entry) {
-      case LineLog log when !log.mayBeOpen() -> EntryTable.Shelf.STOPPED;
+      case LineLog log when !log.mayBeOpen() ->
+          FormerLines.isAClosedPort(log, mirror.level())
+              ? EntryTable.Shelf.EXPIRED
+              : EntryTable.Shelf.STOPPED;
       case LineLog log when log.newest(Row.Terms::untilMs) <= nowMs ->
           log.line().isOverRadius()
                   && mirror.view().estate().recipientFor(log.line(), mirror.level()) != null

@@ -83,7 +83,8 @@ public final class Upkeep {
         if (!log.mayBeOpen()
             && log.newest(Row.Terms::untilMs) <= nowMs
             && mayDrop(log, nowMs, oldestMint)
-            && !MissedShells.isWatched(log, judge)) {
+            && !MissedShells.isWatched(log, judge)
+            && !FormerLines.isAClosedPort(log, judge.view().level())) {
           drop(log, judge);
         } else if (log.closeSaw() != stored.closeSaw() || book.shelfOf(log, nowMs) != it.shelf()) {
           book.keep(log, nowMs);
