@@ -36,6 +36,8 @@ The later columns are of the same forms that we tuned on, so 25 and 54 are the f
 | One table of harmless forms for both passes | `aaa authentication ...` then settled a real `password`. The comparison with the old masking showed it. The new pass has its own table, and can only add |
 | Follow FortiOS's mode from record to record | Not built. The earlier record may have gone to another server, so `set name X` is always masked. The policy's `edit 7` stays as evidence |
 
+A model tester of this fix found that a name or a port such as `term snmp` or `eq tacacs` began a hint, and hid the rule's action. It no longer does. Five more forms with no hint, of Aruba and RouterOS, went into the table.
+
 **What is left.** A secret that no word hints at. It has the bytes of a name or of a mistyped command, and to mask all of those would leave no evidence (`aSecretThatNoWordHintsAtIsMasked`, expected to fail).
 NX-OS's `ssh key rsa 2048` loses `rsa`, because `ssh` is taken for a program.
 

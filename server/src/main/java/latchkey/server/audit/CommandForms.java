@@ -42,6 +42,10 @@ final class CommandForms {
       authentication (?:plain|cipher|simple|simple-text|simple-text-auth) SECRET
       plaintext SECRET
       set name SECRET END
+      masterip WORD ipsec SECRET
+      localip WORD ipsec SECRET
+      test-server WORD WORD WORD SECRET
+      ftp: WORD WORD WORD(?! flash:| system:) SECRET END
       community-name SECRET
       manager add WORD SECRET
       ciphertext SECRET
@@ -90,6 +94,7 @@ final class CommandForms {
       crypto key (?:ex|im)port WORD WORD
       version 3 (?:auth|noauth|priv) WORD
       set allowaccess .++
+      key-chain eigrp WORD WORD END
       """;
 
   private record Form(String first, Pattern pattern) {

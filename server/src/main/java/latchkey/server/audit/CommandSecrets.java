@@ -54,7 +54,7 @@ final class CommandSecrets {
 
   private static final String ASSIGNING =
       "(?i:(?:(?<!by)pass|passwd|password|pass-?phrase|passcode|[_-]pwd?|secret|token|key|cak|psk"
-          + "|community|credentials?|(?<![a-z])pin|[_-]auth)=|auth=key,)"
+          + "|community|credentials?|(?<![a-z])pin|(?<=community (?:cmd-arg=)?add (?:cmd-arg=)?)name|[_-]auth)=|auth=key,)"
           + "(?!\\[withheld]|\\[secret])";
 
   private static final Pattern INSIDE_A_WORD = insideAWord("\"&;");

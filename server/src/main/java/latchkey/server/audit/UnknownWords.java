@@ -74,6 +74,9 @@ final class UnknownWords {
     Cue own = Vocabulary.cueOf(word, ofSnmp || (at == 0 && word.equals("community")));
     boolean isSyntax = Vocabulary.isSyntax(word);
     boolean isAKeyword = isTypedAsAKeyword(at);
+    if (isAName && own != Cue.SECRET && Vocabulary.alwaysComesBeforeAName(command.word(at - 1))) {
+      return;
+    }
     ofSnmp |= word.contains("snmp") || word.startsWith("trap") || word.equals("notify");
     if (isAName && !(isAKeyword && (isSyntax || own == Cue.SECRET || announcesAName(word)))) {
       return;

@@ -54,15 +54,20 @@ final class Vocabulary {
       setOf(
           """
           access acl action addr address alarm alias attribute binddn ca cert certificate chain \
-          chains class client context database dn domain eigrp engine engineid exclude excluded \
-          file filter gateway group groups host hostname id identity in include included \
-          instance interface interfaces interval ip keychain keypair keyring label length \
-          lifetime list local-user login map match member mgmt-user mib model name names \
+          chains class client context database destination dn domain eigrp engine engineid \
+          exclude excluded file filter gateway group groups host hostname id identity in include \
+          included instance interface interfaces interval ip keychain keypair keyring label \
+          length lifetime list local-user login map match member mgmt-user mib model name names \
           neighbor notify oid out owner parameters params path peer policy pool port profile \
           proposal proposals read realm role rolename rsakeypair rule scheme server service size \
           source ssid suite sysname tag target template term time timeout trap trustpoint url \
           user usergroup username users usm-user view vlan vlans vpn vrf write zone\
           """);
+
+  private static final Set<String> ALWAYS_NAMING =
+      setOf(
+          "term vrf eq neq access-list access-group prefix-list route-map class-map policy-map object"
+              + " object-group vlans rules filter routing-instances application destination-port");
 
   private static final Set<String> BEFORE_TEXT =
       setOf("description remark banner location contact comment comments prompt");
@@ -80,35 +85,36 @@ final class Vocabulary {
           cli client clients cmac code coldstart command commands community complexity con \
           config configuration configure connection console control count create critical crl \
           crypto cryptographic ctr daily data day days dead deadtime debug dec december default \
-          delete deny des dh digest disable disabled display dot dsa duration dynamic eap ec ecc \
-          ecdsa ed either emergency enable enabled enc encrypt encrypted encryption end enforce \
-          enhanced error errors esp event exchange excluded exec exit expire expiry export \
-          exportable external fail failure fallback false fast feb february file filter for \
-          force format from ftp gcm general generate global gmac gnmi gracetime group grpc \
-          gssapi guest hash hashed hello hex hexadecimal hidden high history hmac host http \
-          https id idle ietf ike ikev import in inactive inbound included index infinite info \
-          inform informs interactive interface interval ip ipsec ipv isakmp isis jan january jul \
-          july jun june kerberos key keyboard keyed keys ldap leap legacy length level life \
-          lifetime limit line link linkdown linkup list local localhost localized localizedkey \
-          lock lockout log login loose low lower lsp mab mac management manager mandatory manual \
-          mar march mask max maximum maxpoll may md medium message method mgmt min minimum \
-          minpoll mirror mode modern modulus monitor ms mschap multicast multiple mutual name \
-          netconf network never no noauth noauthnopriv none nopassword nopriv normal not notice \
-          nov november ntp null numeric ocsp oct october of off on onelevel only open operator \
-          optional or order ospf out outbound override owe pap passphrase password passwords \
-          peap peer pem periodic permissions permit persist pkcs pki plain plaintext policy port \
-          pre prefer primary priority priv privacy private privilege profile prompt protect \
-          protocol psk public publickey radius random raw read readonly readwrite reauthenticate \
-          recovery remote remove replace require required reset rest restart restconf restrict \
-          retransmit retries retry reuse ro role rollover root rotation rsa rw sae saml save scp \
-          secondary secret secure security send sep september server service session set sftp \
-          sha share shared show shutdown simple single size snmp snp source special spi ssh ssl \
-          standard start state static status stop storage strength strict string subtree success \
-          super superuser symmetric sysinfo system tacacs tacplus tcp telnet terminal text tftp \
-          time timeout tkip tls to token tolerance trap traps true trusted ttls type udp \
-          unencrypted unicast unlock update upper usage use user username users usm usual v \
-          validate value verification verify version view vrf vty warmstart warning warntime web \
-          wep wpa write xauth xpn yes zeroize\
+          delete deny des dh digest disable disabled discard display dot drop dsa duration \
+          dynamic eap ec ecc ecdsa ed either emergency enable enabled enc encrypt encrypted \
+          encryption end enforce enhanced error errors esp established event exchange excluded \
+          exec exit expire expiry export exportable external fail failure fallback false fast \
+          feb february file filter for force format from ftp gcm general generate global gmac \
+          gnmi gracetime group grpc gssapi guest hash hashed hello hex hexadecimal hidden high \
+          history hmac host http https id idle ietf ike ikev import in inactive inbound included \
+          index infinite info inform informs interactive interface interval ip ipsec ipv isakmp \
+          isis jan january jul july jun june kerberos key keyboard keyed keys ldap leap legacy \
+          length level life lifetime limit line link linkdown linkup list local localhost \
+          localized localizedkey lock lockout log login loose low lower lsp mab mac management \
+          manager mandatory manual mar march mask max maximum maxpoll may md medium message \
+          method mgmt min minimum minpoll mirror mode modern modulus monitor ms mschap multicast \
+          multiple mutual name netconf network never no noauth noauthnopriv none nopassword \
+          nopriv normal not notice nov november ntp null numeric ocsp oct october of off on \
+          onelevel only open operator optional or order ospf out outbound override owe pap \
+          passphrase password passwords peap peer pem periodic permissions permit persist pkcs \
+          pki plain plaintext policy port pre prefer primary priority priv privacy private \
+          privilege profile prompt protect protocol psk public publickey radius random raw read \
+          readonly readwrite reauthenticate recovery reject remote remove replace require \
+          required reset rest restart restconf restrict retransmit retries retry reuse ro role \
+          rollover root rotation rsa rw sae saml save scp secondary secret secure security send \
+          sep september server service session set sftp sha share shared show shutdown simple \
+          single size snmp snp source special spi ssh ssl standard start state static status \
+          stop storage strength strict string subtree success super superuser symmetric sysinfo \
+          system tacacs tacplus tcp telnet terminal text tftp time timeout tkip tls to token \
+          tolerance trap traps true trusted ttls type udp unencrypted unicast unlock update \
+          upper usage use user username users usm usual v validate value verification verify \
+          version view vrf vty warmstart warning warntime web wep wpa write xauth xpn yes \
+          zeroize\
           """);
 
   /** A small number, an address, a time, an interface, a file, a version or a sign. */
@@ -117,6 +123,7 @@ final class Vocabulary {
           "[0-9]{1,5}(?:[-,][0-9]{1,5})*+|[0-9]{1,4}(?:[.:/-][0-9]{1,4}){2,}+(?: .*)?|\\.?1(?:\\.[0-9*]++)++"
               + "|(?:[0-9a-f]{0,4}:){2,7}[0-9a-f]{0,4}(?:/[0-9]++)?|[0-9]{1,2}:[0-9]{2}|v?[123]c?|3des|dot1x|802\\.1x"
               + "|(?:lo|loopback|vlan|mgmt|management|[a-z]{0,16}ethernet|port-channel|tunnel|[gx]e-)[0-9/.]++"
+              + "|null0|(?:gi|te|fa|eth?|po)[0-9]++(?:/[0-9]++){1,3}+|[0-9a-f]{4}(?:\\.[0-9a-f]{4}){2}"
               + "|(?:/[\\w.-]++){2,}+|(?:[a-z]{0,4}flash|disk[0-9]|nvram|[st]?ftp|scp|https?):.*"
               + "|\\((?:success|failure|redirect)\\)|[-=\\[\\]{}()*]|\"?(?:[a-z]++:)?[0-9]++:[0-9]++\"?|\"\"");
 
@@ -145,7 +152,14 @@ final class Vocabulary {
   }
 
   static boolean comesBeforeAName(String word) {
-    return word.endsWith("-set") || NAMING.contains(lastPartOf(word));
+    return alwaysComesBeforeAName(word)
+        || word.endsWith("-set")
+        || NAMING.contains(lastPartOf(word));
+  }
+
+  /** What follows is a name or a port, even if it is spelt like a subject. */
+  static boolean alwaysComesBeforeAName(String word) {
+    return ALWAYS_NAMING.contains(word);
   }
 
   static boolean comesBeforeText(String word) {
