@@ -37,6 +37,7 @@ It does not count the log's index as heard, because the log may lack a change th
 - A model tester of the upgrade renamed a box beyond the cut, and the saved lock stayed on the old name. A lock that is made late now also goes on each record that has taken the box or the person. A `local_lock` record gives its region's index for that. With one from 0.5.0, every box that ever had the name counts.
 - The same tester rebuilt a region whose server, with the only copy of a lock's record, started half a minute later. Empty members answer, so the reading had ended. It now goes on while records are known to be missing, or a server has not reported since the override. The directory's last word of a server may be too old to show what it has.
 - A model tester of this fix revoked a thief's key, and the override made the thief's held lock global. The record now names the author's key, and a revoked key, sign-in or principal counts as a lock on the author did. Any mere doubt still saves the lock.
+- That tester also had a `lock --here` end as unknown and never be taken. A later override made it, though the subject had been unlocked since. Any later unlock now cancels such a record. With none it is still made, since a witness that never had it looks like one that lost it.
 - The directory notes each enrolment under its invitation, so the end of a disk is known for it as for any request. That replaced the guess that an enrolment is lost only if an earlier change was. A saved local lock needs no note: it is made again unless it stands at that index or was released.
 
 **What is left.** An override below level 6 reads nothing. That level's directory takes no denial from a server without an admin's sign-in, and it is frozen.

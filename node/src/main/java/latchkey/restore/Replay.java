@@ -91,6 +91,9 @@ public final class Replay {
           || known.settledAt(lock.number()) != 0) {
         continue;
       }
+      if (lock.isInDoubt() && records.unsaved.wasUnlockedSince(lock.subject(), lock.timeMs())) {
+        continue;
+      }
       // No record tells of a local lock that an earlier restore or override saved.
       boolean mayBeSaved =
           lock.wasOffered() || Eras.of(lostIndex) >= FloorOverride.eraAfter(0, lock.timeMs());

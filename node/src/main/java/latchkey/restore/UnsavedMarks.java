@@ -20,7 +20,7 @@ import latchkey.model.Refusal;
  */
 final class UnsavedMarks {
   /**
-   * A local lock, with its earliest record.
+   * A local lock, with its earliest record that is in no doubt, if it has one.
    *
    * @param wasOffered its region has asked the directory to save it
    */
@@ -29,9 +29,15 @@ final class UnsavedMarks {
       return field(record, "subject");
     }
 
+    /** Its witness never said that it had taken it. */
+    boolean isInDoubt() {
+      return !wasOffered && field(record, "basis").equals("0");
+    }
+
     private Local with(Local other) {
       Local first = other.timeMs < timeMs ? other : this;
-      return new Local(number, first.timeMs, first.record, wasOffered || other.wasOffered);
+      Local sure = first.isInDoubt() ? (isInDoubt() ? other : this) : first;
+      return new Local(number, first.timeMs, sure.record, wasOffered || other.wasOffered);
     }
   }
 

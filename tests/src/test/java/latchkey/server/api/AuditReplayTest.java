@@ -484,6 +484,23 @@ class AuditReplayTest {
   }
 
   @Test
+  void oneThatMayNeverHaveBeenTakenEndsWithAnyLaterUnlock() {
+    String admin = addAnAdmin();
+    String number = "" + (SURVIVING + 1);
+    record(
+        "local_lock", "subject", ALICE.id(), "sign_in", admin, "basis", "0", "local_lock", number);
+    record("mark", "kind", "unlock", "subject", ALICE.id(), "index", "2");
+    lines.add(lines.removeLast().replace("09:14", "09:15"));
+    replay();
+    assertThat(locked()).isEmpty();
+
+    record(
+        "local_lock", "subject", ALICE.id(), "sign_in", admin, "basis", "1", "local_lock", number);
+    replay();
+    assertThat(locked()).as("a retry was answered").containsExactly(ALICE);
+  }
+
+  @Test
   void unlessItsAuthorWasRevoked() {
     addAnAdmin();
     Subject key = Subject.key("boss", 7);
