@@ -13,18 +13,20 @@ record Wakes(Judge judge, Lines lines) {
   private static final Set<Outcome> BY_A_MARK =
       Set.of(Outcome.REVOKED, Outcome.LOCKED, Outcome.DEVICE_LOCKED);
 
-  /** Whether this server may have seen a mark end an earlier login on the line, in those words. */
+  /** Whether this server may have seen a mark end this login or an earlier one, in those words. */
   boolean mayRepeat(Attempt<?> denial, Login login) {
+    boolean dead = judge.revocations().mayKill(login.mint(), denial.endedMs());
     return judge.truth().hadJustWoken(denial.server(), denial.endedMs(), WAKE_MS, LONG_STOP_MS)
         && lines
             .beside(login, denial)
-            .filter(other -> other.firstSentMs() < login.firstSentMs())
+            .filter(other -> other.firstSentMs() < login.firstSentMs() || (other == login && dead))
             .anyMatch(other -> requestsOf(other).anyMatch(it -> shows(it, other, denial)));
   }
 
   /** It refused that login so, or let it run and has had a mark on it since. */
   private boolean shows(Attempt<?> earlier, Login other, Attempt<?> denial) {
     return earlier.server() == denial.server()
+        && earlier != denial
         && earlier.endedMs() <= denial.endedMs()
         && ((earlier.outcome() == denial.outcome() && denial.outcome() != Outcome.NO_LOGIN)
             || (earlier.outcome().isYes()
