@@ -30,6 +30,8 @@ A last row is now compared with those above it, in the columns where half of a v
 | A secret | Two or more above have one length, and it is shorter | Most generated secrets do. One under 16 characters is refused in any case |
 | Platform, region, our own address, and the rest | Never | Half of a value is seldom valid, the diff shows the move, and `ios` below `iosxr` is in many whole files |
 
+We also wrote three sample files again in 132 ways that people save them. None was misread, and each refusal named its cause but for a Markdown fence and a no-break space in YAML.
+
 Any other cut has the bytes of a whole file that RFC 4180 allows (`soIsATableWhoseLastGroupOrSecretLooksLikeHalfOfThoseAbove`, `anyOtherLastRowNeedsNoLineEnd`).
 
 A cut between two rows leaves a whole table with its line end, and nothing can tell. Only the limit on pruning guards against it.
