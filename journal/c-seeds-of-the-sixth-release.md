@@ -7,7 +7,7 @@ A model replayed each failing seed at its commit, and printed the requests of ev
 | 710012 | 3b39fe91 | [An upgrade dropped every retirement](n-an-upgrade-forgets-retired-names.md) | Fixed |
 | 710055 | 3b39fe91 | A far server woke from a pause of 4.5 s. After 70 ms it repeated a port's last denial to a new login | A known issue, [with no fix](k106-an-owed-denial-comes-late.md). `WokenServerTest` |
 | 820003115, 820003120 | Just before bd08dea5 | By their times, the same. Both pass with the excuse `Wakes.mayRepeat` | The same |
-| 820006165, `--draining` | The same | A woken server repeated `locked` to a login that the lock had ended, after that lock was lifted. The denial was owed, and its reason was old | Open. The excuse does not cover a login's own earlier denial |
+| 820006165, `--draining` | The same | A woken server repeated `locked` to a login that the lock had ended, after that lock was lifted. The denial was owed, and its reason was old | The excuse now covers a dead login's own earlier denial, and the seed passes |
 | 700050039, `--moving` | fa95a8ad | An IOS box sent no exec and no record. A second login with an older token took a port, and the first one's logout ended it | A known issue with no fix, and no excuse. `SilentPortsTest` has both histories |
 | 810000377, `--draining` | a04ce9b5 | A token left in a drain, and expired at the host. After the undrain its home still passed it on, and the host was cut off | The excuse had been narrowed past this, and now covers it. It was not replayed since |
 

@@ -32,4 +32,6 @@ A further acknowledgement only moves that moment. Giving the tokens up at the fi
 
 The one way round is to move no token: mint at the host, and wait until the old ones have expired. Then no token outlives a drain, which the manual promises and `denial-cut-after-an-undrain-strands-tokens-that-came-home` requires. The device gets an error, never a refusal, and the token works after the heal if it has not expired.
 
+A second reader, a model tester, judged that this is a choice and no proof: a drain that waits a minute longer would keep every token usable. So it stays a known issue.
+
 **Tests.** `StalledStepTest`, and `StepFaultsTest`, which cuts, kills, restores and wipes each side in five phases. `someRegionTakesTheStepsTokensWhileTheSenderIsCutOff` is expected to fail.

@@ -33,8 +33,8 @@ A shard keeps up to 32 hashes for a device, and up to 256 more for lines that le
 
 | Case | One history | The other | Answer |
 |---|---|---|---|
-| An exec on a line that level 5 dropped | A token's idle connection | A login by SSH key, of a user who never had a token | Level 5 kept nothing. It is passed on, as 0.5.0 did. A denial would end every key login and open shell at the commit |
-| An exec after an old password's login on that line | That login's | The idle connection's, from the same user and address | Passed on. Otherwise the line would never work again |
+| An exec on a line that level 5 dropped | A token's idle connection | A login by SSH key, of a user whose token's connection has closed | It is passed on, as 0.5.0 did. That is a choice. A denial would end every key login and open shell at the commit |
+| An exec after an old password's login on that line | That login's | The idle connection's, from the same user and, except on Linux, address | Passed on. Otherwise the line would never work again |
 | A token's session 1 is open, an old password logs in, session 2 starts, 1 stops, and the token's login ends | 2 is the old password's | 2 is the token's connection's, and the other login opened no session | Denied |
 | A command on a shared line, while an ended RADIUS shell is listed | An old password's shell | The RADIUS shell, which may ask over TACACS+ from any address | Denied |
 
