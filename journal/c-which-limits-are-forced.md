@@ -50,3 +50,5 @@ Only `Truth.dueIndex` among them could hide a permit. The drill and the independ
 | `Servers.mayHaveHadNoTime`, on a held connection | Forced only behind a newer packet. The checker does not ask for one, so the row is listed as too wide |
 | `Lines.mayBeOnAnothersPort` | The product now denies less than this excuses, so it is listed too. That makes eleven |
 | `Wakes.mayRepeat` | Forced, since the server cannot know whether it will stop again. It excuses only denials |
+
+A model tester then read the same arguments, and was stricter than we had been. A drain could let old tokens expire at the sender, for about a minute more, so the drain's row is a choice. So is the permit for an idle connection from before level 6, and the 32 KiB that a stalled region can take.
