@@ -23,11 +23,13 @@ Neither shows that a shell is open, and most such lines have none. So there is a
 **Cost.** After the commit, a principal's old password needs its device's shard, so it fails while that region is down. Names that no principal has had no longer ask the shard at all.
 A shard keeps up to 32 hashes for a device, and up to 256 more for lines that left doubt. A login by SSH key sends no password, so a line in doubt refuses it until a close.
 
-**Wrong guesses.** A model tester of this fix found all three.
+**Wrong guesses.** A model tester of this fix found all five.
 
 - I let a close end the upgrade's hand-over, so that old passwords would not need a shard for good. But a close vouches only for revoked shells, and a live one then outlived its logout.
 - A login that the upstream accepted took its line out of doubt, even if it was then refused beside a token's listed shell. I had seen this, and mended only one of its two paths.
 - The oldest of the 256 lines was dropped though its shell was listed.
+- A close also ended the doubt about lines that were dropped after it, whose logins had been live. It now covers only earlier ones.
+- A login that an ended RADIUS shell barred still removed the line's stopped token. It now changes nothing.
 
 ## What cannot be told apart
 

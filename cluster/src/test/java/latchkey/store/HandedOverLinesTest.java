@@ -247,6 +247,32 @@ class HandedOverLinesTest {
   }
 
   @Test
+  void norTheIdleConnectionOfSuchALogin() {
+    Session live = idleLogin("alice", Shard.JUMP_HOST);
+    handOver(eos);
+    shard.closeNamesOf(Subject.device("eos"));
+
+    shard.runFor(2 * Shard.LIFETIME_MS);
+
+    assertThat(live.command()).contains(Refusal.BARRED);
+    shard.closeNamesOf(Subject.device("eos"));
+    assertThat(live.command()).contains(Refusal.NO_LOGIN);
+  }
+
+  @Test
+  void aLoginThatAShellOverRadiusBarsFreesNoConnection() {
+    Session idle = idleLogin("alice", Shard.JUMP_HOST);
+    Session radius = shard.logInOverRadius(idle.signIn, eos, "1").account(START, "1");
+    handOver(eos);
+    shard.logOut(idle.signIn);
+    assertThat(afterAnOldPassword(idle)).contains(Refusal.BARRED);
+
+    radius.account(STOP, "1");
+
+    assertThat(idle.command()).contains(Refusal.BARRED);
+  }
+
+  @Test
   void aLoginThatIsRefusedTakesNoLineOutOfDoubt() {
     idleLogin("alice", Shard.JUMP_HOST);
     shard.runFor(2 * Shard.LIFETIME_MS);

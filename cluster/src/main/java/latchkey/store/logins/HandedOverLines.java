@@ -40,6 +40,9 @@ public record HandedOverLines(LoginBook book, Judge judge) {
   /** The upstream has accepted a login. Only on a port of its own does that end an open shell. */
   public void vacate(Line line, Loss loss) {
     long since = judge.view().names().handedOverAt(line);
+    if (isBarredFromElsewhere(line, since, loss)) {
+      return; // The login is refused after all.
+    }
     LineLog log = book.logOf(line, judge);
     List<Row> left =
         Lists.keeping(
@@ -50,7 +53,7 @@ public record HandedOverLines(LoginBook book, Judge judge) {
     if (left.size() < log.rows().size()) {
       book.keep(log.with(left, log.sessions()), judge.nowMs());
     }
-    // On a barred line the login is refused after all.
+    // So it is beside a token's shell that is left.
     if (!isBarred(line, since, loss)
         && (isInDoubt(line, since, loss) || radiusLinesOf(line).findAny().isPresent())) {
       book.keep(
@@ -93,7 +96,11 @@ public record HandedOverLines(LoginBook book, Judge judge) {
   private boolean isBarred(Line line, long since, Loss loss) {
     // A connection can open another session after its last stop record.
     return book.logOf(line, judge).rows().stream().anyMatch(row -> isATokens(row, judge.view()))
-        || (line.kind() == LineKind.SHARED && hasAnEndedRadiusShell(line, since))
+        || isBarredFromElsewhere(line, since, loss);
+  }
+
+  private boolean isBarredFromElsewhere(Line line, long since, Loss loss) {
+    return (line.kind() == LineKind.SHARED && hasAnEndedRadiusShell(line, since))
         || (!judge.view().retirements().isHandedOverByTheUpgrade(namesOf(line))
             && mayHaveForgottenOne(line, since, loss));
   }
@@ -114,9 +121,7 @@ public record HandedOverLines(LoginBook book, Judge judge) {
   }
 
   private boolean mayHaveAnIdleConnection(Line line) {
-    return line.kind() == LineKind.SHARED
-        && namesOf(line).mayHaveTokensShells()
-        && linesOf(line).mayBeIdle(book.kept(line));
+    return line.kind() == LineKind.SHARED && linesOf(line).mayBeIdle(book.kept(line));
   }
 
   /** Such a shell may ask over TACACS+, and from any line. */
@@ -155,9 +160,14 @@ public record HandedOverLines(LoginBook book, Judge judge) {
         && !judge.view().estate().lineages().hasAllItsLines(device);
   }
 
+  /** A close after the hand-over vouches for the lines that had been dropped by then. */
   private PlainLines linesOf(Line line) {
     PlainLines none = PlainLines.none(line.device());
-    return requireNonNullElse(book.table().get(PlainLines.class, none.line()), none);
+    PlainLines known = requireNonNullElse(book.table().get(PlainLines.class, none.line()), none);
+    Retirement names = namesOf(line);
+    return hasAnUpstream(line) && !names.mayHaveTokensShells()
+        ? known.pastTheClose(names.closedAt())
+        : known;
   }
 
   private boolean hasAnUpstream(Line line) {

@@ -16,19 +16,25 @@ import latchkey.wire.Since;
  *
  * @param idle shared lines on which a token's connection may still open a session
  * @param crowded there were too many of those, so any line may have one
+ * @param closedAt the newest close of the device that has been applied to those two
  * @param taken lines on which the upstream has accepted a login, oldest first
  * @param takenSince the hand-over that those followed
  */
 @Since(6)
 record PlainLines(
-    Line line, List<Digest> idle, boolean crowded, List<Digest> taken, long takenSince)
+    Line line,
+    List<Digest> idle,
+    boolean crowded,
+    long closedAt,
+    List<Digest> taken,
+    long takenSince)
     implements Entry {
   private static final int MOST_IDLE = 32;
   private static final int MOST_TAKEN = 256;
   private static final int MOST_LISTED = 1024;
 
   static PlainLines none(String device) {
-    return new PlainLines(Note.lineOf(device, "", false), List.of(), false, List.of(), 0);
+    return new PlainLines(Note.lineOf(device, "", false), List.of(), false, 0, List.of(), 0);
   }
 
   boolean mayBeIdle(Line other) {
@@ -43,7 +49,13 @@ record PlainLines(
   PlainLines withIdle(Line other, boolean bounded) {
     boolean full = bounded && idle.size() >= MOST_IDLE;
     List<Digest> more = full ? List.of() : Lists.plus(idle, hashOf(other));
-    return new PlainLines(line, more, full, taken, takenSince);
+    return new PlainLines(line, more, full, closedAt, taken, takenSince);
+  }
+
+  PlainLines pastTheClose(long index) {
+    return index <= closedAt
+        ? this
+        : new PlainLines(line, List.of(), false, index, taken, takenSince);
   }
 
   /** When there are too many, it drops the oldest that has no listed shell. */
@@ -57,7 +69,7 @@ record PlainLines(
       boolean grows = spare == Lists.NOWHERE && others.size() < MOST_LISTED;
       others = grows ? others : Lists.without(others, Math.max(0, spare));
     }
-    return new PlainLines(line, idle, crowded, Lists.plus(others, hash), handedOverAt);
+    return new PlainLines(line, idle, crowded, closedAt, Lists.plus(others, hash), handedOverAt);
   }
 
   private static Digest hashOf(Line line) {
