@@ -36,7 +36,8 @@ The shell is denied if its user had a login on the same port of the former recor
 ## Second pass
 
 A model tester of this fix found that it brought a permit. A closed line was dropped after a token's lifetime, so the former record seemed unused, and the closed shell ran. K110 had named that very case.
-A closed port is now kept like an expired line, and any close of the user's or the former record's names denies. Past `remembered_shells` such lines, the oldest is dropped with no note, and that permit is left. Test: `LoginRightsTest.norDoesTimeHideOneThatWasClosedAndNeverStopped`.
+A closed port is now kept like an expired line, and any close of the user's or the former record's names denies. One that is dropped for lack of room leaves a note. Test: `LoginRightsTest.norDoesTimeHideOneThatWasClosedAndNeverStopped`.
+The same tester found that the note of a replaced login barred its user's old password, once the device had an upstream. These notes now have a kind of their own, which only this question reads (`FormerLinesTest`).
 `logins` shows a shell as live even where this denies it, since its shard cannot tell.
 
 ## Tests

@@ -12,6 +12,7 @@ import latchkey.feed.Delta;
 import latchkey.model.Device;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
+import latchkey.model.Refusal;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.store.Shard.Session;
@@ -71,6 +72,20 @@ class LoginBudgetTest {
     assertThat(listing().unnamed()).extracting(UnnamedRow::revoked).containsExactly(true);
     shard.closeNamesOf(Subject.principal("alice"));
     assertThat(listing().unnamed()).isEmpty();
+  }
+
+  @Test
+  void soDoesAClosedPortWhoseAddressAnotherRecordMayTake() {
+    Session closed = shard.logIn("alice", shard.put("router", "192.0.2.2", Platform.IOS));
+    shard.close();
+    shard.runFor(2 * LIFETIME_MS);
+    shard.logIn("bob", box);
+
+    shard.runFor(4 * LIFETIME_MS);
+
+    assertThat(listing().unnamed()).extracting(it -> it.line().user()).containsExactly("alice");
+    var inspect = new StoreCommand.InspectPort(closed.line.onDevice("other"), "router");
+    assertThat(((LineSummary) shard.state.apply(inspect)).refusal()).contains(Refusal.BARRED);
   }
 
   @Test

@@ -21,7 +21,7 @@ public record FormerLines(LoginBook book, Judge judge) {
         || !table.linesOf(device, port.user(), true).isEmpty()
         || judge.closeSaw(port.onDevice(device)) != 0
         || Stream.of(port.user(), "")
-            .flatMap(user -> Stream.of(true, false).map(it -> Note.lineOf(device, user, it)))
+            .flatMap(user -> Note.linesOf(device, user))
             .map(line -> table.get(Note.class, line))
             .anyMatch(note -> note != null && !judge.isClosed(note));
   }
@@ -40,10 +40,22 @@ public record FormerLines(LoginBook book, Judge judge) {
       if ((row.listed() || wasClosed(row))
           && index < judge.view().names().movedAt(line)
           && !left.rows().contains(row)) {
-        Line principals = Note.lineOf(line.device(), line.user(), false);
-        book.note(principals, index, judge.mayBeHit(before, row), index - 1, judge.nowMs());
+        note(before, row);
       }
     }
+  }
+
+  /** The line is being dropped for lack of room. */
+  void noteIfClosed(LineLog log) {
+    if (isAClosedPort(log, judge.view().level())) {
+      log.rows().stream().filter(FormerLines::wasClosed).forEach(row -> note(log, row));
+    }
+  }
+
+  private void note(LineLog log, Row row) {
+    Line principals = Note.leftBehind(log.line().device(), log.line().user());
+    long index = row.terms().index();
+    book.note(principals, index, judge.mayBeHit(log, row), index - 1, judge.nowMs());
   }
 
   /** Whether the line must be kept. Its shell may be open, though an admin has ended its login. */

@@ -34,9 +34,8 @@ public record LineCloses(LoginBook book, long nowMs, boolean locked) {
 
   /** Those of the line's principal on its device. */
   public void dropNotes(Line line) {
-    for (boolean unasked : List.of(false, true)) {
-      book.table().remove(new Note(Note.lineOf(line.device(), line.user(), unasked), 0, false, 0));
-    }
+    Note.linesOf(line.device(), line.user())
+        .forEach(it -> book.table().remove(new Note(it, 0, false, 0)));
   }
 
   private LineLog asSeen(Line line, long fingerprint, long seenAtMs) {

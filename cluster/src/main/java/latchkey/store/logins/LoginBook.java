@@ -414,10 +414,8 @@ public final class LoginBook {
   }
 
   public boolean hasNotesOf(Line line) {
-    return Stream.of(false, true)
-        .anyMatch(
-            unasked ->
-                table.get(Note.class, Note.lineOf(line.device(), line.user(), unasked)) != null);
+    return Note.linesOf(line.device(), line.user())
+        .anyMatch(it -> table.get(Note.class, it) != null);
   }
 
   /** The line under which the logins of this one are kept. */

@@ -1,5 +1,6 @@
 package latchkey.store.logins;
 
+import java.util.stream.Stream;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 
@@ -16,6 +17,19 @@ public record Note(Line line, long sinceIndex, boolean revoked, long closeSaw) i
   /** {@code principal} is empty for anybody. */
   public static Line lineOf(String device, String principal, boolean unasked) {
     return new Line(device, principal, "", "", unasked ? LineKind.UNASKED : LineKind.SHARED, 0, "");
+  }
+
+  /** For shells that are on no port of the device's box, but may be at an address that it left. */
+  static Line leftBehind(String device, String principal) {
+    return new Line(device, principal, "", "", LineKind.OWN_PORT, 0, "");
+  }
+
+  /** Of each note that a principal can have on a device. */
+  static Stream<Line> linesOf(String device, String principal) {
+    return Stream.of(
+        lineOf(device, principal, false),
+        lineOf(device, principal, true),
+        leftBehind(device, principal));
   }
 
   /** If it is for anybody, the same for this principal. */

@@ -142,6 +142,7 @@ public final class Upkeep {
       book.note(anybodys, note.sinceIndex(), judge.mayBeHit(note), note.closeSaw(), judge.nowMs());
     } else if (dropped instanceof LineLog log
         && (unasked || log.advised() || !line.loginName().isTagged())) {
+      new FormerLines(book, judge).noteIfClosed(log);
       Line principals = Note.lineOf(line.device(), line.user(), unasked);
       for (Row row : Lists.keeping(judge.afterCloses(log).rows(), Row::mayBeOpen)) {
         boolean hit = judge.mayBeHit(log, row);
