@@ -201,6 +201,25 @@ class LoginRightsTest {
     assertThat(stolen.command()).isPresent();
   }
 
+  @KnownIssue
+  @Test
+  void aBoxKeepsItsLoginsWhenItsNetworkShrinksToItAndItThenMoves() {
+    Session shell = shard.logIn("alice", shard.put("leaf", "198.51.100.0/31", Platform.EOS));
+    shard.put("leaf", "198.51.100.1", Platform.EOS);
+
+    assertThat(shell.movedTo(shard.put("leaf", "198.51.100.9", Platform.EOS)).command()).isEmpty();
+  }
+
+  /** It may have lost a RADIUS login on a platform that can ask. */
+  @KnownIssue
+  @Test
+  void aRebuiltShardListsAnybodysShellsOnEveryDevice() {
+    shard.state.lines().stateLost(0, true, shard.nowMs);
+    shard.revoke(Subject.principal("alice"));
+
+    assertThat(shard.page(new LoginQuery("alice", "", false), 0, 9).unnamed()).isNotEmpty();
+  }
+
   @Test
   void aLoginReplacesARevokedOneOnItsPortOnlyIfItsTokenIsNewer() {
     Session older = shard.mint("alice", router);
