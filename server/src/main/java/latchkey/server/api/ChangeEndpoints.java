@@ -72,6 +72,8 @@ final class ChangeEndpoints implements AutoCloseable {
   /** Anybody may ask for a role, and must not keep an admin's removal out by that. */
   private final ExecutorService requestWorker = worker("api-requests", 256);
 
+  private final Shares requestShares = new Shares(64);
+
   private final EstateEdits edits;
   private final RemovedHolders removedHolders;
 
@@ -121,7 +123,11 @@ final class ChangeEndpoints implements AutoCloseable {
     return Endpoint.post(
         path,
         call -> admit(call, Need.SIGNED_IN, Bodies.SMALL_BYTES),
-        call -> on(requestWorker, () -> change.apply(call)));
+        call ->
+            Bodies.replyToChange(
+                requestShares.run(
+                    SignIn.verify(call.bearer(), broker.keyring()).orElseThrow().principal(),
+                    () -> completedFuture(call).thenComposeAsync(change, requestWorker))));
   }
 
   /** A small request goes to the directory whoever sends it: it may be a logout, or its retry. */
