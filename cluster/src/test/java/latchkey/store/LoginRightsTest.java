@@ -191,6 +191,28 @@ class LoginRightsTest {
   }
 
   @Test
+  void whateverRecordsComeThen() {
+    Session shell = shard.logIn("alice", nexus);
+    shard.boxInNetwork = "192.0.2.1";
+
+    shell.movedTo(shard.put("nexus", "192.0.2.0/31", Platform.NXOS)).account(START, "late");
+
+    assertThat(shell.command()).isEmpty();
+  }
+
+  @Test
+  void aLogoutOnANetworksPortHoldsOnceItIsAHostAgain() {
+    shard.logIn("alice", router).start().stop();
+    shard.boxInNetwork = "192.0.2.2";
+    Session ended = shard.logIn("alice", shard.put("router", "192.0.2.2/31", Platform.IOS));
+    shard.logOut(ended.signIn);
+
+    ended.movedTo(shard.put("router", "192.0.2.2", Platform.IOS));
+
+    assertThat(ended.command()).isPresent();
+  }
+
+  @Test
   void aLoginOnANetworksPortIsNotHiddenByOneFromWhenItWasAHost() {
     shard.logIn("alice", router);
     shard.boxInNetwork = "192.0.2.2";

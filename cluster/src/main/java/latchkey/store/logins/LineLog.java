@@ -182,6 +182,10 @@ public record LineLog(
     return new LineLog(line, advised, sureIn, closeSaw, changedRows, changedSessions, doubtedAt);
   }
 
+  LineLog on(Line other) {
+    return new LineLog(other, advised, sureIn, closeSaw, rows, sessions, doubtedAt);
+  }
+
   LineLog asSureIn(long doubts) {
     return new LineLog(line, advised, doubts, closeSaw, rows, sessions, doubtedAt);
   }

@@ -95,6 +95,7 @@ public final class LoginBook {
   /** Opens a login that {@link #admits} has allowed. */
   public void logIn(Line line, Opening opening) {
     long nowMs = opening.nowMs();
+    moveToItsPresentPrefix(line, nowMs);
     Judge judge = judge(nowMs);
     LineLog log = logOf(line, judge);
     long index = mirror.index();
@@ -162,6 +163,7 @@ public final class LoginBook {
    * explains, that holds for the whole line until all its sessions have stopped.
    */
   public boolean account(SessionRecord record, long nowMs) {
+    moveToItsPresentPrefix(record.line(), nowMs);
     LineLog log = logOf(record.line(), judge(nowMs));
     if (log.rows().isEmpty() && !mayHaveLoggedIn(record.line().user())) {
       return false;
@@ -421,6 +423,21 @@ public final class LoginBook {
   /** The line under which the logins of this one are kept. */
   public Line kept(Line asked) {
     return isAdvised(asked) ? asked.from("") : asked;
+  }
+
+  /** A second entry for one line of a box would hide the first, until that hid the second. */
+  private void moveToItsPresentPrefix(Line asked, long nowMs) {
+    if (asked.kind() == LineKind.UNASKED
+        || !Feature.FINAL_ENDINGS.isOnAt(mirror.level())
+        || mirror.view().estate().lineages().lastRenumbering(asked.device()) == null) {
+      return;
+    }
+    Line line = kept(asked);
+    LineLog former = table.get(LineLog.class, line) == null ? underItsFormerPrefix(line) : null;
+    if (former != null) {
+      table.remove(former);
+      keep(former.on(line), nowMs);
+    }
   }
 
   /** A box keeps its logins when its record grows from its address to a network, or shrinks. */
