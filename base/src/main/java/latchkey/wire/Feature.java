@@ -229,6 +229,9 @@ public enum Feature {
   /** Only an admin changes which upstream, if any, a box has. */
   UPSTREAMS_BY_ADMINS(6),
 
+  /** An upstream hears a name that is spelt like a tagged one, if no principal can have had it. */
+  ACCOUNTS_THAT_LOOK_TAGGED(6),
+
   /** A login that an upstream accepts takes its line from the closed logins on it. */
   VACATED_LINES(6),
 
