@@ -1,6 +1,6 @@
 # The storms at level 6
 
-Every run is at full scale on 32 CPUs, with `--wan-rtt 80ms`. Builds and tests of idle priority ran beside most of them. These are all the runs that were made.
+Every run is at full scale on 32 CPUs, with `--wan-rtt 80ms`. Builds and tests of idle priority ran beside most of those before a04ce9b5. These are all the runs that were made.
 
 | Workload, seed | Code | Verdict | What happened |
 |---|---|---|---|
@@ -15,5 +15,28 @@ Every run is at full scale on 32 CPUs, with `--wan-rtt 80ms`. Builds and tests o
 | `heal-flood`, 90912 | a04ce9b5 | Passed | Nothing else ran. The last mark held 1.7 s after the heal |
 | `half-failures`, 90915 | a04ce9b5 | Passed | Nothing else ran, and no mint was refused |
 | `crowd-storm --servers 300,2,2`, 90913 | a04ce9b5 | **Failed** | Only a sampler ran beside it. 370 good commands were denied in the heal, and 459 owed denials met closed ports. The last server answered after 117 s. [Where the CPU went](k139-where-a-crowds-cpu-goes.md) |
+| `restart-storm`, 90914 | 0dae4d8d | Passed | Nothing else ran. 88.9% of the sessions completed, which misses the target of 95% |
+| `heal-flood`, 41012 | 0dae4d8d | Passed | Nothing else ran. The last mark held 0.8 s after the heal |
+| `retransmit-storm`, 41011 | 0dae4d8d | **Failed** | Nothing else ran. No command got a wrong answer. 3,456 mints and 31 probes were refused with no fault to explain them, [as below](#a-survivor-that-was-full) |
 
 A run of `restart-storm` at 28db36a8 was stopped during its set-up, to make room for the next.
+
+## A survivor that was full
+
+With seed 41011 we added up the history by server, in steps of 2 s. One of west's two servers is killed at 82 s, and answers again at about 90 s. Its devices stay with the other.
+
+| From second | The survivor's device requests a second | Their mean wait, ms | Mints refused a second, and offered: survivor | The same: restarted server |
+|--:|--:|--:|---|---|
+| 80 | 28,000 | 22 | 0 of 687 | 0 of 662 |
+| 84 | 54,300 | 140 | 0 of 1,300 | Down |
+| 88 | 50,100 | 295 | 0 of 1,356 | Down |
+| 92 | 42,300 | 270 | 1,290 of 1,314 | 1,286 of 1,300 |
+| 96 | 31,300 | 165 | 973 of 1,315 | 1,213 of 1,235 |
+| 100 | 35,900 | 55 | 249 of 1,293 | 613 of 647 |
+| 104 | 41,800 | 18 | 0 of 1,268 | 268 of 370 |
+
+So the survivor fell behind by itself, and the throttle was right to act. The checker excuses refusals until 100.4 s, and they lasted until about 105 s.
+
+The restarted server refused nearly everything to the end, though it was idle. It had measured its share of the region's capacity while it was held to the least rate, and such an estimate takes about 5 s to grow back.
+Our first thought was to let it grow faster. That would not pass this run: the survivor was refusing until 104 s too, so the two estimates together were under the demand.
+Dropping the evidence sooner is what lets a second flood in, which `ControlLoopTest.aSecondFloodMeetsTheLimitThatTheFirstLeft` forbids. We changed nothing, and tried no variant.
