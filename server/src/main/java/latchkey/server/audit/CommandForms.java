@@ -47,6 +47,9 @@ final class CommandForms {
       test-server WORD WORD WORD SECRET
       ftp: WORD WORD WORD(?! flash:| system:) SECRET END
       community-name SECRET
+      snmpv3 add community WORD name SECRET
+      comm-tbl SECRET
+      v3user create WORD r[ow] WORD WORD SECRET(?: SECRET)?
       manager add WORD SECRET
       ciphertext SECRET
       mgmtuser add WORD SECRET
@@ -55,6 +58,21 @@ final class CommandForms {
       key eigrp NUMBER(?: [08])? SECRET key-id NUMBER
       key(?: [08])? SECRET key_id NUMBER
       password SECRET (?:encrypted|pbkdf2|nt-encrypted|mschap|hidden)(?: privilege NUMBER| level NUMBER)? END
+      """;
+
+  /** These count among a program's arguments too, and their first word may have a path. */
+  private static final String OF_PROGRAMS =
+      """
+      wpa_passphrase WORD SECRET
+      radtest(?: -[dtp] WORD| -[x46]){0,6}+ WORD SECRET WORD NUMBER SECRET
+      radclient(?: WORD){1,16}? (?:auth|acct|status|coa|disconnect|auto) (?!-)SECRET
+      vault login(?: -WORD){0,6}+ (?![^ =]*+=)SECRET
+      mosquitto_passwd(?: -c)? -b(?: -c)? WORD WORD SECRET
+      openssl(?: WORD){1,16}? (?:-k|-hmac) SECRET
+      -passin (?=pass:)SECRET
+      -passout (?=pass:)SECRET
+      nmcli(?: WORD){1,32}? [a-z0-9-]++\\.(?:psk|password|pin|wep-key[0-3]) SECRET
+      xfrm state(?: WORD){1,32}? (?:auth|auth-trunc|enc|aead) WORD SECRET(?:(?: NUMBER)? (?:auth|auth-trunc|enc) WORD SECRET)?
       """;
 
   private static final String WITHOUT_SECRETS =
@@ -112,6 +130,7 @@ final class CommandForms {
       byFirstWord(WITH_SECRETS + WITHOUT_SECRETS);
   private static final Map<String, List<Form>> FOR_HINTS =
       byFirstWord(WITHOUT_SECRETS + WITHOUT_HINTS);
+  private static final Map<String, List<Form>> FOR_PROGRAMS = byFirstWord(OF_PROGRAMS);
 
   private static final Pattern SPACE = Pattern.compile("\\s");
 
@@ -119,26 +138,32 @@ final class CommandForms {
 
   /** A command with none of these has no secret that a form would find. */
   static Stream<String> clues() {
-    return WITH_SECRETS.lines().map(Form::of).map(Form::first);
+    return (WITH_SECRETS + OF_PROGRAMS).lines().map(Form::of).map(Form::first);
   }
 
   /**
    * Hides the secrets of the forms that it has. Gives the places of words that announce no more.
    */
   static BitSet hideIn(MaskedCommand command) {
-    return match(command, FOR_KEYWORDS);
+    return match(command, FOR_KEYWORDS, false);
+  }
+
+  /** Hides the secrets that Unix programs take by their place. */
+  static void hideInArguments(MaskedCommand command) {
+    match(command, FOR_PROGRAMS, true);
   }
 
   /** The places of words that hint at nothing. */
   static BitSet settledIn(MaskedCommand command) {
-    return match(command, FOR_HINTS);
+    return match(command, FOR_HINTS, false);
   }
 
   private static Map<String, List<Form>> byFirstWord(String forms) {
     return forms.lines().map(Form::of).collect(groupingBy(Form::first));
   }
 
-  private static BitSet match(MaskedCommand command, Map<String, List<Form>> forms) {
+  private static BitSet match(
+      MaskedCommand command, Map<String, List<Form>> forms, boolean withPaths) {
     var text = new StringBuilder();
     var starts = new int[command.size()];
     for (int at = 0; at < command.size(); at++) {
@@ -147,8 +172,9 @@ final class CommandForms {
     }
     var settled = new BitSet();
     for (int at = 0; at < command.size(); at = settled.nextClearBit(at + 1)) {
-      for (Form form : forms.getOrDefault(command.word(at), List.of())) {
-        Matcher found = form.pattern().matcher(text).region(starts[at], text.length());
+      int name = withPaths ? command.word(at).lastIndexOf('/') + 1 : 0;
+      for (Form form : forms.getOrDefault(command.word(at).substring(name), List.of())) {
+        Matcher found = form.pattern().matcher(text).region(starts[at] + name, text.length());
         if (found.lookingAt()) {
           for (int group = 1; group <= found.groupCount() && found.start(group) >= 0; group++) {
             command.hide(firstFrom(found.start(group), starts));

@@ -22,6 +22,12 @@ final class ProgramSecrets {
           entry("groupadd", setOf("-p")),
           entry("mysql", setOf("-p")),
           entry("mysqldump", setOf("-p")),
+          entry("mysqladmin", setOf("-p")),
+          entry("mariadb", setOf("-p")),
+          entry("mongosh", setOf("-p")),
+          entry("mosquitto_pub", setOf("-P")),
+          entry("mosquitto_sub", setOf("-P")),
+          entry("ssh-keygen", setOf("-N -P")),
           entry("smbclient", setOf("-U")),
           entry("zip", setOf("-P")),
           entry("unzip", setOf("-P")),
@@ -30,7 +36,7 @@ final class ProgramSecrets {
           entry("wget", setOf("--header")),
           entry("ipmitool", setOf("-P")),
           entry("redis-cli", setOf("-a")),
-          entry("ldapsearch", setOf("-w")),
+          entry("ldap", setOf("-w")),
           entry("tacacs", setOf("-k")),
           entry("radius", setOf("-k")),
           entry("snmp", setOf("-c --comm -A -X")));
@@ -115,6 +121,9 @@ final class ProgramSecrets {
     }
     int start = programAt(command);
     String program = nameAt(command, start);
+    if (!NO_KEYWORDS.contains(program)) {
+      CommandForms.hideInArguments(command);
+    }
     if (CONFIGURING.contains(program) || !isAProgram(command, 0)) {
       return false;
     }
@@ -306,9 +315,14 @@ final class ProgramSecrets {
         String name = nameAt(command, at);
         inSshpass |= name.equals("sshpass");
         flags = FLAGS.getOrDefault(name, flags);
-        options.addAll(OPTIONS.getOrDefault(name.startsWith("snmp") ? "snmp" : name, Set.of()));
+        options.addAll(OPTIONS.getOrDefault(familyOf(name), Set.of()));
       }
     }
+  }
+
+  /** The tools of SNMP share their options, and so do those of LDAP. */
+  private static String familyOf(String program) {
+    return program.startsWith("snmp") ? "snmp" : program.startsWith("ldap") ? "ldap" : program;
   }
 
   /** The length of the word's start that gives one of these options, or 0. */

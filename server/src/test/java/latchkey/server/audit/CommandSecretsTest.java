@@ -427,6 +427,34 @@ class CommandSecretsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/usr/bin/wpa_passphrase lab {canary}",
+        "bash sudo vault login {canary}",
+        "/usr/bin/radtest -t pap bob {canary} 192.0.2.1 0 {canary2}",
+        "/usr/bin/radclient -x 192.0.2.1:3799 disconnect {canary}",
+        "/usr/bin/vault login -no-print {canary}",
+        "/usr/bin/vault login -method=ldap username=bob",
+        "/usr/bin/mosquitto_passwd -b users bob {canary}",
+        "/usr/bin/openssl enc -aes256 -k {canary} -in a",
+        "/usr/bin/openssl rsa -passin {pass:canary} -passout {pass:canary2} -in a",
+        "/usr/bin/openssl rsa -passin file:a -in b",
+        "/usr/bin/nmcli con mod lab wifi-sec.psk {canary} ipv4.method auto",
+        "/usr/sbin/ip xfrm state add src 192.0.2.1 auth sha1 {canary} enc aes {canary2} mode tunnel",
+        "/usr/bin/ssh-keygen -t ed25519 -N {canary} -f a",
+        "/usr/bin/ldapmodify -x -D cn=admin -w {canary} -f a",
+        "/usr/bin/mysqladmin -p{canary} shutdown",
+        "/usr/bin/rm wpa_passphrase a b",
+        "configure snmpv3 add community {one} name {canary} user bob",
+        "snmp comm-tbl {canary} 192.0.2.1"
+      })
+  void aProgramsSecretIsKnownByItsPlace(String example) {
+    for (String platform : Shipped.names()) {
+      check(example, platform);
+    }
+  }
+
   /** The bytes of a password that is typed at the wrong prompt are those of a mistyped command. */
   @Test
   @KnownIssue
