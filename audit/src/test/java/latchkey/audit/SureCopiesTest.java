@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import latchkey.audit.SimulatedRegion.Host;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
@@ -367,6 +368,42 @@ class SureCopiesTest {
     region.level = Level.NEWEST;
 
     assertNamedUntilTheOldFilesCome(searcher);
+  }
+
+  /** Release 0.1.0 wrote no list of servers, so no member has a note of this one. */
+  @KnownIssue
+  @Test
+  void andIfItHasBeenDownSinceBeforeAnyMemberKeptSuchNotes() {
+    Host searcher = region.addServer();
+    region.level = Level.FIRST;
+    region.load(2000);
+    region.server.machine.process().kill();
+    region.level = Level.NEWEST;
+
+    assertNamedUntilTheOldFilesCome(searcher);
+  }
+
+  /** The replacement ends the doubt, and the directory had not been told of these records. */
+  @KnownIssue
+  @Test
+  void aSearchNamesTheRegionIfEveryCopyIsLostOfRecordsThatNoWordToldOf() {
+    Host searcher = region.addServer();
+    region.refusesAtOnce = true;
+    region.load(6000);
+    Host taker = region.members.getFirst();
+    region.server.destroy();
+    taker.destroy();
+    region.scheduler.runFor(1000);
+    taker.start();
+    region.server.start();
+    region.scheduler.runFor(30_000);
+
+    ClusterSearch.Answer answer = region.searchAll(searcher);
+
+    assertThat(Stored.parseAll(answer.found().lines())).as("found").isNotEmpty();
+    if (!answer.unanswered().contains("west")) {
+      assertThat(Stored.parseAll(answer.found().lines())).hasSameSizeAs(region.acknowledged);
+    }
   }
 
   private void assertNamedUntilTheOldFilesCome(Host searcher) {

@@ -29,6 +29,7 @@ import latchkey.model.Refused;
 import latchkey.model.SsoIdentity;
 import latchkey.model.Subject;
 import latchkey.model.Upstream;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Bytes;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
@@ -425,6 +426,18 @@ class LateAdminsTest {
         new DirectoryCommand.EndReading(state.unreadAudit.period().orElseThrow().untilMs()));
     assertThat(state.unreadAudit.period()).isEmpty();
     assertThat(readInTheLog(lock, lost.index() + 1)).isEmpty();
+  }
+
+  /** That level is frozen, and its directory has no place for the period that is to be read. */
+  @KnownIssue
+  @Test
+  void soItIsAfterAnOverrideAtTheLevelBefore() {
+    state.apply(new DirectoryCommand.Found(job("first", 1), Feature.AUDITED_OVERRIDES.level() - 1));
+    long lostIndex = state.mirror().index() + 1;
+    state.enterEra(1);
+
+    assertThat(readInTheLog(new Mark(Mark.Kind.LOCK, Subject.key("first", 1), 0), lostIndex))
+        .hasSize(1);
   }
 
   private List<String> readInTheLog(Mark mark, long index) {

@@ -29,6 +29,8 @@ import latchkey.simulation.world.Holder;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
 
 /** A logout ends its own logins, and retires no name. An expired sign-in can do nothing else. */
 class LogoutTest {
@@ -247,5 +249,22 @@ class LogoutTest {
 
     assertThat(good.run("show version")).isEqualTo(PERMITTED);
     assertThat(other.send(Mark.revoke(other.signedIn().signIn().subject()))).isEqualTo(SAVED);
+  }
+
+  /** A principal's record keeps only the last 64 sign-ins that a mark has named. */
+  @KnownIssue
+  @Test
+  void norIfManyOthersWereRevokedJustAfterIt() {
+    var world = World.threeRegions(1, NEAR_HORIZON);
+    var west = world.region(WEST);
+    var thief = new Holder(west.server(), west.signIn(BACKUP));
+    west.revoke(thief.signedIn().signIn().subject());
+    for (int other = 0; other < 64; other++) {
+      west.revoke(west.signIn(BACKUP).signIn().subject());
+    }
+    world.runFor(ofMinutes(3));
+
+    assertThat(thief.send(Mark.revoke(thief.signedIn().signIn().subject())))
+        .isEqualTo(SIGN_IN_EXPIRED);
   }
 }

@@ -45,6 +45,7 @@ import latchkey.model.SsoIdentity;
 import latchkey.model.Subject;
 import latchkey.model.Synced;
 import latchkey.server.api.http.Rejection;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Bytes;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
@@ -447,6 +448,18 @@ class SyncPlanTest {
 
     edit(new Edit.PutPrincipal(new Principal("ann", Principal.Kind.ENGINEER, List.of(), false)));
     sync(known("bob", "b"));
+    assertThat(names()).contains("bob");
+  }
+
+  /** Nothing that is kept tells this newcomer from the locked engineer under a new name. */
+  @KnownIssue
+  @Test
+  void somebodyElseIsAddedAllTheSame() {
+    removeALockedAnnAtLevelFive();
+    auditLog = "";
+
+    sync(known("bob", "b"));
+
     assertThat(names()).contains("bob");
   }
 
