@@ -95,6 +95,7 @@ public final class Checker {
           session -> {
             if (current == 0) {
               cluster.servers.learn(session);
+              cluster.budget.learn(session);
               cluster.powerLosses.learn(session);
               cluster.hangUps.learn(session);
             }

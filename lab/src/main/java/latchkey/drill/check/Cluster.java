@@ -17,6 +17,7 @@ final class Cluster {
   final Run run;
   final Faults faults;
   final Servers servers;
+  final Budget budget;
   final PowerLosses powerLosses;
   final HangUps hangUps;
   final Restores restores;
@@ -28,6 +29,7 @@ final class Cluster {
     this.run = run;
     faults = Faults.of(run, spans);
     servers = new Servers(faults);
+    budget = new Budget(run);
     powerLosses = new PowerLosses(faults);
     hangUps = new HangUps(faults, servers);
     restores = new Restores(faults);
@@ -133,7 +135,8 @@ final class Cluster {
         region(request.region()).storeMayBeDown.overlap(when)
             || region(request.home()).storeMayBeDown.overlap(when)
             || mayMissHome(request)
-            || servers.mayHaveHadNoTime(server, when, sharesAConnection(request))
+            || (request.owner() instanceof Session session
+                && servers.mayHaveHadNoTime(server, when, session.device()))
             || (servers.mayReachNobody(server, when)
                 && (request.answer() != Answer.NO || !hasNoFallback(request)));
     return unsure ? Cause.FAULT : null;
@@ -176,11 +179,6 @@ final class Cluster {
   boolean hasNoFallback(Request request) {
     return request.owner() instanceof Session session
         && run.devices().get(session.device()).noFallback();
-  }
-
-  private boolean sharesAConnection(Request request) {
-    return request.owner() instanceof Session session
-        && run.devices().get(session.device()).singleConnect();
   }
 
   boolean mayMeetBadMember(Request request) {

@@ -57,6 +57,10 @@ record Damage(Run run, List<FaultSpan> faults) {
     };
   }
 
+  Damage ofEndedProcesses() {
+    return new Damage(run, faults.stream().filter(Damage::endsProcess).toList());
+  }
+
   /** A request needs its reply, so a cut in one direction is as good as one in both. */
   boolean linked(int one, int other) {
     return one == other

@@ -172,13 +172,15 @@ final class NamedLines {
     // A newer login may have taken its port unseen: over RADIUS, or in a log that was then lost.
     return Math.min(
         firstRadiusLoginUs.getOrDefault(Pair.of(session), Times.NEVER),
-        cluster.region(cluster.homeOf(session)).storeMayBeDown.firstFrom(login.namedUs()));
+        cluster.region(cluster.homeOf(session)).storeMayDoubt.firstFrom(login.namedUs()));
   }
 
   /** A shard that is over its budget drops stopped logins, but none sooner than a token expires. */
   private long keptUntilUs(Session session, Login login) {
     long leastUs = login.mayOpenUs() + cluster.run.limits().tokenLifetimeUs() - Times.CLOCK_SLACK;
-    return session.hasLoginNames() ? Math.max(login.stopSentUs(), leastUs) : login.stopSentUs();
+    return session.hasLoginNames()
+        ? Math.max(Math.max(login.stopSentUs(), leastUs), cluster.budget.mayBeFullUs())
+        : login.stopSentUs();
   }
 
   private static SignInOn signInOn(Session session) {

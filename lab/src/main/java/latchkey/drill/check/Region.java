@@ -28,6 +28,9 @@ final class Region {
   /** A shard may have lacked two members, so that servers had no lease or no lines. */
   final Spans storeMayBeDown;
 
+  /** Two members of a shard may have had nothing in memory, so that it doubts its disks. */
+  final Spans storeMayDoubt;
+
   /** A shard may have been replacing a leader that had just gone bad. */
   final Spans storeMayHandOver;
 
@@ -110,6 +113,10 @@ final class Region {
     storeMayBeDown =
         faults
             .possibly(damage -> damage.storeMembersDown(region) > 1)
+            .map(span -> span.extendedBy(Times.ELECTION));
+    storeMayDoubt =
+        faults
+            .possibly(damage -> damage.ofEndedProcesses().storeMembersDown(region) > 1)
             .map(span -> span.extendedBy(Times.ELECTION));
     storeMayHandOver = faults.onsets(Times.HOLD_UP, damage -> damage.storeMembersDown(region) > 0);
     mayHaveBadMember =

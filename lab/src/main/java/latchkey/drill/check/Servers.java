@@ -1,9 +1,14 @@
 package latchkey.drill.check;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import latchkey.drill.history.Exchange;
 import latchkey.drill.history.FaultSpan;
+import latchkey.drill.history.Run;
 import latchkey.drill.history.Session;
 import latchkey.drill.workload.Fault;
 
@@ -15,6 +20,11 @@ final class Servers {
     long firstAnswerUs = Times.NEVER;
     long lastSilenceUs = Long.MIN_VALUE;
 
+    /**
+     * For each device that keeps a connection, when each exchange that met a pause sent packets.
+     */
+    final Map<Integer, List<Span>> packets = new HashMap<>();
+
     Absence(FaultSpan fault) {
       this.fault = fault;
     }
@@ -23,19 +33,28 @@ final class Servers {
       return Damage.endsProcess(fault);
     }
 
-    boolean leftNoTime(Span when, boolean sharesAConnection) {
+    void notePackets(int device, Span sent) {
+      if (fault.action() == Fault.Action.PAUSE
+          && sent.overlaps(
+              new Span(fault.beginUs() - Times.USUAL_PATIENCE, fault.undoneUs() + Times.TO_WAKE))) {
+        packets.computeIfAbsent(device, _ -> new ArrayList<>()).add(sent);
+      }
+    }
+
+    boolean leftNoTime(Span when, int device) {
       return fault.action() == Fault.Action.PAUSE
           && fault.beginUs() <= when.toUs()
           && (wokeJustBefore(Times.LEAST_PATIENCE, when)
               || wokeJustBefore(Times.USUAL_PATIENCE, when)
-              || (sharesAConnection && hidItsAge(when)));
+              || hidItsAge(when, device));
     }
 
     /** For all that the server knows, a packet behind which another came is as old as the pause. */
-    private boolean hidItsAge(Span when) {
+    private boolean hidItsAge(Span when, int device) {
       return when.fromUs() <= fault.undoneUs()
           && when.toUs() - fault.beginUs() >= Times.LEAST_PATIENCE - Times.LAST_MOMENT
-          && when.toUs() <= fault.undoneUs() + Times.TO_WAKE;
+          && when.toUs() <= fault.undoneUs() + Times.TO_WAKE
+          && packets.getOrDefault(device, List.of()).stream().filter(when::overlaps).count() > 1;
     }
 
     private boolean wokeJustBefore(long patienceUs, Span when) {
@@ -55,12 +74,14 @@ final class Servers {
     }
   }
 
+  private final List<Run.Device> devices;
   private final List<List<Absence>> absences;
 
   /** The faults through which a server runs, and so must answer every command. */
   private final List<List<FaultSpan>> impairments;
 
   Servers(Faults faults) {
+    devices = faults.run().devices();
     var hits =
         faults.run().servers().stream()
             .map(
@@ -85,6 +106,9 @@ final class Servers {
   void learn(Session session) {
     for (var exchange : session.exchanges()) {
       for (var absence : absences.get(exchange.server())) {
+        if (devices.get(session.device()).singleConnect()) {
+          absence.notePackets(session.device(), packetsOf(session, exchange));
+        }
         if (exchange.answeredUs() < absence.fault.undoUs() || Need.of(exchange).isRecord()) {
           continue;
         }
@@ -95,6 +119,13 @@ final class Servers {
         }
       }
     }
+  }
+
+  /** A login that is prompted for its password sends that later. */
+  private static Span packetsOf(Session session, Exchange exchange) {
+    return Need.of(exchange).isLogin() && session.protocol() == Session.Protocol.TACACS_ASCII
+        ? Span.of(exchange)
+        : new Span(exchange.sentUs(), exchange.sentUs());
   }
 
   boolean mayBeAway(int server, Span when) {
@@ -147,9 +178,8 @@ final class Servers {
    * Whether it had to answer before it could judge, because it came out of a pause just before the
    * device might have run the command.
    */
-  boolean mayHaveHadNoTime(int server, Span when, boolean sharesAConnection) {
-    return absences.get(server).stream()
-        .anyMatch(absence -> absence.leftNoTime(when, sharesAConnection));
+  boolean mayHaveHadNoTime(int server, Span when, int device) {
+    return absences.get(server).stream().anyMatch(absence -> absence.leftNoTime(when, device));
   }
 
   private static boolean impairs(FaultSpan fault, Span when) {

@@ -29,9 +29,17 @@ public record Run(
     return scalePpm / 1e6;
   }
 
-  /** The cluster's settings that bear on what a right answer is. */
+  /**
+   * The cluster's settings that bear on what a right answer is.
+   *
+   * @param rememberedShells 0 in a file from before it was recorded
+   */
   public record Limits(
-      long tokenLifetimeUs, long loginLifetimeUs, long signInLifetimeUs, long ceilingUs) {}
+      long tokenLifetimeUs,
+      long loginLifetimeUs,
+      long signInLifetimeUs,
+      long ceilingUs,
+      @Since(6) int rememberedShells) {}
 
   /** A server process and the position of its region. */
   public record Server(String id, int region) {}

@@ -26,6 +26,7 @@ import static latchkey.drill.workload.Fault.Action.KILL;
 import static latchkey.drill.workload.Fault.Action.WIPE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import latchkey.drill.history.Answer;
 import latchkey.drill.history.Exchange;
 import latchkey.drill.workload.Fault;
 import org.junit.jupiter.api.Test;
@@ -120,7 +121,22 @@ class FaultsTest {
       double until, double took, boolean excused) {
     drill.hit(Fault.Action.PAUSE, "west-server-0", 5.01, until);
 
+    drill.logIn(Script.SINGLE_CONNECT, 2).command(6, Answer.TIMEOUT);
+
     assertThat(isADenialExcused(Script.SINGLE_CONNECT, took)).isEqualTo(excused);
+  }
+
+  @Test
+  void butOnlyIfALaterPacketCameOnThatConnection() {
+    drill.hit(Fault.Action.PAUSE, "west-server-0", 5.01, 9);
+    drill
+        .logIn(Script.SINGLE_CONNECT, 2)
+        .command(4.9, YES)
+        .command(6, Script.WEST_1, YES)
+        .command(9.2, YES);
+    drill.logIn(Script.NO_FALLBACK, 2).command(6, Answer.TIMEOUT);
+
+    assertThat(isADenialExcused(Script.SINGLE_CONNECT, 4.1)).isFalse();
   }
 
   private boolean isADenialExcused(int device, double took) {

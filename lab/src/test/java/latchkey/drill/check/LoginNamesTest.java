@@ -20,9 +20,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import latchkey.drill.history.Mark;
 import latchkey.drill.history.Session.Protocol;
+import latchkey.drill.workload.Fault;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules of feature level 5. {@link LineTest} has those of the levels before it. */
@@ -62,11 +64,23 @@ class LoginNamesTest {
 
   @Test
   void aFurtherSessionMustWorkForATokensLifetimeAtLeast() {
+    drill.remembering(1).logIn(IOS, 3);
     var shell = drill.logIn(NXOS, 1).stop(2, YES).command(30, YES).command(70, NO);
     assertThat(drill.violations()).isEmpty();
 
     shell.command(31, NO);
     assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+  }
+
+  @Test
+  void andForAsLongAsNoShardCanBeOverItsBudget() {
+    drill.remembering(2).logIn(NXOS, 1).stop(2, YES).command(70, NO);
+    drill.logIn(IOS, 3);
+    drill.logIn(LINUX, 80);
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+
+    drill.logIn(JUNOS, 65);
+    assertThat(drill.violations()).isEmpty();
   }
 
   @Test
@@ -160,6 +174,17 @@ class LoginNamesTest {
 
     drill.from("192.0.2.9").logIn(IOS, 50).command(70, NO);
     assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"KILL, true", "PAUSE, false"})
+  void orAfterTwoMembersHaveLostTheirMemoryTogether(Fault.Action second, boolean inDoubt) {
+    drill.hit(Fault.Action.KILL, "west-store-0-0", 3, 4);
+    drill.hit(second, "west-store-0-1", 3, 4);
+    logIn(IOS, 1).command(70, NO);
+    drill.revoke(TOKEN, ELSEWHERE, 60);
+
+    assertThat(drill.violations().contains(WRONG_DENIAL)).isNotEqualTo(inDoubt);
   }
 
   @Test

@@ -69,6 +69,7 @@ public final class Script {
 
   private final List<Entry> entries = new ArrayList<>();
   private double ceilingS = 4 * 3600;
+  private int rememberedShells = 250_000;
   private String user = "backup";
   private boolean ignoredName;
   private String standingName = "";
@@ -129,6 +130,11 @@ public final class Script {
 
   Script ceiling(double seconds) {
     ceilingS = seconds;
+    return this;
+  }
+
+  Script remembering(int shells) {
+    rememberedShells = shells;
     return this;
   }
 
@@ -315,7 +321,7 @@ public final class Script {
             STEP * us(30),
             us(10),
             us(100),
-            new Run.Limits(us(60), us(600), us(3600), us(ceilingS)),
+            new Run.Limits(us(60), us(600), us(3600), us(ceilingS), rememberedShells),
             REGIONS,
             List.of(
                 new Run.Server("west-server-0", WEST),

@@ -146,7 +146,7 @@ class HistoryFileTest {
         startEpochUs,
         0,
         1,
-        new Run.Limits(1, 2, 3, 4),
+        new Run.Limits(1, 2, 3, 4, 5),
         List.of("west"),
         List.of(),
         List.of(),
