@@ -42,6 +42,7 @@ class Call:
     text: str = ""  # a command, a probed device, a listed state, or the members seen at work
     step: int = 0  # a code's time step, or 0 for a wrong code
     marks: tuple = ()  # (kind, subject type, subject)
+    records: tuple = ()  # for an edit: (kind, name), with no name for many of that kind
     index: int = 0
     radius: bool = False
     attributes: str = ""  # a digest of those of an Access-Accept

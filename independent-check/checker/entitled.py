@@ -1,5 +1,6 @@
 """Which calls had a right to a yes, and whether a fault excuses one that got none."""
 
+from checker.marks import KILLING_KINDS
 from clients.totp import STEP_S
 from commands import ROLES_THAT_MAY
 from record import NO, UNDECIDED, UNSENT, YES, Call
@@ -9,6 +10,7 @@ EXPIRY_SLACK_S = 1
 WRONG_CODE_LIMIT, CODE_LOCK_S = 5, 15 * 60
 STALE_SETTLING_S = 3
 OVERTAKINGS = 5
+LEAST_LATE_S = 0.3
 COMMANDS = ("exec", "command")
 
 
@@ -21,6 +23,8 @@ def is_excused(history, call):
     """Whether faults may have kept the server from deciding. They never excuse a verdict."""
     timeline, region, home = history.timeline, history.region(call), history.home(call)
     if call.is_verdict and call.op != "change":
+        return False
+    if call.reason == "conflict" and not _may_be_refused_as_late(history, call):
         return False
     needs_directory = call.op in ("change", "code_sign_in")
     if timeline.outage(call.server, home, needs_directory).touches(call.sent, call.got):
@@ -39,6 +43,14 @@ def is_excused(history, call):
     if call.op == "redeem" and was_minted_at_a_heal(history, call):
         return False
     return any(stale(each).touches(history.asked_at(call), call.got) for each in (region, home))
+
+
+def _may_be_refused_as_late(history, call) -> bool:
+    """A server that has just woken cannot date a request, so even a quick one may count as late."""
+    if any(kind in KILLING_KINDS for kind, _, _ in call.marks):
+        return False
+    stopped = history.timeline.down(call.server).touches(call.sent, call.got)
+    return stopped or call.got - call.sent > LEAST_LATE_S
 
 
 def was_minted_at_a_heal(history, call) -> bool:

@@ -31,6 +31,14 @@ class Change:
         self.ended = self.saved if self.saves else max(call.got for call in attempts)
         self.revokes = all(kind != "logout" for kind, _, _ in self.marks)
         self.edits_estate = not any(kind in MARK_KINDS for kind, _, _ in self.marks)
+        self.records = attempts[0].records
+
+    def meets(self, other) -> bool:
+        return any(
+            kind == its_kind and (name == its_name or "" in (name, its_name))
+            for kind, name in self.records
+            for its_kind, its_name in other.records
+        )
 
 
 class Marks:
@@ -100,14 +108,15 @@ class Marks:
         )
 
     def overtakings(self, call):
-        """How often other edits may have overtaken this attempt. Marks neither race nor overtake.
+        """How often other edits of the same records may have overtaken this attempt.
 
         Edits that ended before it was sent, but that its server may have lacked, count once.
         """
         edits = {each.attempts[0].request: each for each in self.changes if each.edits_estate}
-        if not edits.pop(call.request, None):
+        if not (own := edits.pop(call.request, None)):
             return 0
         rivals = [each for each in edits.values() if not each.refused and each.sent < call.got]
+        rivals = [each for each in rivals if each.meets(own)]
         earlier = [each for each in rivals if each.ended < call.sent]
         lagged = any(call.sent < self.known_by(call, each.ended) for each in earlier)
         return len(rivals) - len(earlier) + lagged

@@ -2,7 +2,7 @@
 
 import re
 import secrets
-from collections import namedtuple
+from collections import defaultdict, namedtuple
 
 from clients import names, totp
 from clients.errors import Garbled
@@ -13,6 +13,7 @@ from record import NO, UNDECIDED, YES, Call
 ANSWERS = {200: YES, 401: NO, 403: NO, 429: UNDECIDED, 503: UNDECIDED}
 OUTCOMES = {(200, "saved"): YES, (503, "refused"): NO, (504, "unknown"): UNDECIDED, (409, None): NO}
 MEMBER_AT_WORK = ("leader", "follower")
+MOST_OF_A_KIND = 256  # an edit of more records counts as one of them all
 TOKEN_SHAPE = re.compile("[A-Za-z][A-Za-z0-9]{0,24}")
 
 SignIn = namedtuple("SignIn", "id user credential")
@@ -25,6 +26,20 @@ def new_request_id():
 
 def is_at_work(report):
     return report.get("state") in MEMBER_AT_WORK
+
+
+def _named_in(records: dict) -> tuple:
+    names = defaultdict(list)
+    for kind, some in records.items():
+        if isinstance(some, list):
+            names[kind] += [each["name"] for each in some]
+    for kind, some in records.get("remove", {}).items():
+        names[kind] += some
+    return tuple(
+        (kind, name)
+        for kind, some in names.items()
+        for name in (some if len(some) <= MOST_OF_A_KIND else [""])
+    )
 
 
 class Api:
@@ -76,7 +91,8 @@ class Api:
 
     def apply(self, server, admin, records, request_id=None, noted=()):
         """`noted` tells the checker what the change does, in the form of marks."""
-        return self._change(server, admin, "/v1/changes", records, request_id, noted)
+        named = _named_in(records)
+        return self._change(server, admin, "/v1/changes", records, request_id, noted, named)
 
     def close(self, server, admin: SignIn, subjects: list[str], seen: int | None = None) -> Call:
         """Brings plain names back, by default as they are listed now."""
@@ -131,10 +147,11 @@ class Api:
                 sign_in = SignIn(reply["id"], user, reply["credential"])
         return call, sign_in
 
-    def _change(self, server, admin, path, body, request_id, marks):
+    def _change(self, server, admin, path, body, request_id, marks, records=()):
         request_id = request_id or new_request_id()
         body = {"request_id": request_id, **body}
-        with recorded(self._writer, "change", server, request=request_id, marks=marks) as call:
+        facts = {"request": request_id, "marks": marks, "records": records}
+        with recorded(self._writer, "change", server, **facts) as call:
             status, reply = self._https.send(server.api, path, body, admin.credential)
             if (status, reply.get("outcome")) not in OUTCOMES:
                 raise Garbled(f"{status} {reply}")

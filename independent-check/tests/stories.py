@@ -50,6 +50,7 @@ class Story(unittest.TestCase):
 
     def change(self, at, marks, server="east", index=1, **facts):
         facts.setdefault("request", f"change at {at}")
+        facts.setdefault("records", [] if marks else [("devices", "r1")])
         self.call(at, "change", server=server, marks=marks, index=index, **facts)
 
     def revoke(self, at, *tokens, **facts):

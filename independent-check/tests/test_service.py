@@ -93,6 +93,27 @@ class Service(Story):
         self.fault("pause", "east-server", 10.1, 10.9)
         self.assertFalse(self.tally("S1").violations)
 
+    def test_only_edits_of_the_same_records_overtake(self) -> None:
+        self.change(10, [], took=0.25, **CONFLICT)
+        for index in range(1, 5):
+            self.change(10 + index / 30, [], index=index)
+        self.change(10.15, [], index=5, records=[("devices", "r2"), ("principals", "r1")])
+        self.breaks("S1")
+        self.change(10.2, [], index=6, records=[("devices", "")])
+        self.holds("S1")
+
+    def test_a_fault_excuses_no_quick_conflict(self) -> None:
+        self.fault("kill", "central-directory", 9, 40)
+        self.change(10, [], took=1.5, **CONFLICT)
+        self.assertFalse(self.tally("S1").violations)
+        self.change(12, [], took=0.25, **CONFLICT)
+        self.assertTrue(self.tally("S1").violations)
+
+    def test_nor_that_of_a_revocation(self) -> None:
+        self.fault("pause", "east-server", 10.1, 10.9)
+        self.revoke(10, "other", took=1, **CONFLICT)
+        self.assertTrue(self.tally("S1").violations)
+
     def test_edits_that_a_server_may_have_lacked_overtake_once(self):
         self.change(10, [], took=0.25, **CONFLICT)
         for index, at in enumerate([9, 9.5, 10.05, 10.1, 10.15]):
