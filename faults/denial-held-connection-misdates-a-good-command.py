@@ -40,8 +40,10 @@ def scenario(lab):
         return answer
 
     need("control: the newer packet is 1 s old", trial("tty0", 3), "PASS", "out of time")
-    for port in ("tty1", "tty2", "tty3"):
-        check("the newer packet is 2.84 s old", trial(port, 1.16), "PASS", "out of time")
+    answers = [trial(port, 1.16) for port in ("tty1", "tty2", "tty3")]
+    for answer in answers:
+        check("the newer packet is 2.84 s old", answer, "PASS", "out of time")
+    check("one of them is permitted", "PASS" in answers, True)
 
 
 run(scenario, "--servers", "2", "--wan-rtt", "80ms")
