@@ -19,6 +19,7 @@ import latchkey.client.ProblemException;
 import latchkey.model.Keyring;
 import latchkey.model.Refusal;
 import latchkey.model.SignIn;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -177,6 +178,15 @@ class JobTokensTest {
     home = temporary = Files.createFile(home.resolve("no folder"));
 
     assertThat(run("key")).isEqualTo("job");
+  }
+
+  @KnownIssue
+  @Test
+  void andALogoutThereStillFindsItsSignIn() throws IOException {
+    home = temporary = Files.createFile(home.resolve("no folder"));
+    run("key");
+
+    assertThat(notes("key").notEnded()).hasSize(1);
   }
 
   @Test

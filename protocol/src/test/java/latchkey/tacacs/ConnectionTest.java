@@ -194,6 +194,28 @@ class ConnectionTest {
     assertThat(deniedInBurstsAfterMs(99, 1)).isLessThanOrEqualTo(3000);
   }
 
+  @KnownIssue
+  @ParameterizedTest
+  @CsvSource({"2850, false", "100, true"})
+  void aWokenServerPermitsAGoodCommandThatTakesItOverATenthOfASecond(long ageMs, boolean hidden) {
+    device.seemsGood = true;
+    var decision = hidden ? heldBehindANewerPacket(4000, ageMs) : heldAlone(4000, ageMs);
+
+    wire.pass(120);
+    decision.complete(PERMIT);
+
+    assertThat(decision).isCompletedWithValue(PERMIT);
+  }
+
+  private CompletableFuture<AuthorizationReply> heldAlone(long pauseMs, long ageMs) {
+    var never = new CompletableFuture<AuthorizationReply>();
+    device.decision = () -> never;
+    wire.pause(pauseMs);
+    wire.waitedMs = ageMs;
+    wire.feed(opening(SHOW, 1, true));
+    return never;
+  }
+
   private CompletableFuture<AuthorizationReply> heldBehindANewerPacket(long pauseMs, long ageMs) {
     var never = new CompletableFuture<AuthorizationReply>();
     device.decision = () -> never;

@@ -11,6 +11,7 @@ import java.util.function.DoubleUnaryOperator;
 import latchkey.runtime.LoadModel.Second;
 import latchkey.runtime.LoadModel.Sessions;
 import latchkey.store.MintGate;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -140,6 +141,44 @@ class ControlLoopTest {
     var seconds = model.run(50, during(0, 10, 0.01, 1.7), _ -> 1);
 
     assertThat(seconds).allMatch(second -> second.othersRefused == 0);
+  }
+
+  @Test
+  void sendersWhoNearlyFillARegionAreNotRefusedByThemselves() {
+    var seconds = new LoadModel(SEED, Sessions.SHORT).run(50, during(0, 10, 0.01, 0.9), _ -> 1);
+
+    assertThat(refused(seconds)).isZero();
+  }
+
+  @KnownIssue
+  @Test
+  void norWhenOneJobSendsAsMuchAgain() {
+    var model = new LoadModel(SEED, Sessions.SHORT);
+    model.giveOneJob(0.5);
+    var seconds = model.run(50, during(0, 10, 0.01, 1.8), _ -> 1);
+
+    assertThat(seconds.stream().mapToInt(second -> second.othersRefused).sum()).isZero();
+  }
+
+  /** On average it has a fifth to spare. */
+  @KnownIssue
+  @Test
+  void aSharedCpuRefusesNothingOnceAServerIsLost() {
+    double[] speeds = new Random(SEED).doubles(45, 0.45, 1.55).toArray();
+    var model = new LoadModel(SEED, Sessions.SHORT);
+    model.loseAServerAt(30);
+
+    assertThat(refused(model.run(90, _ -> 0.8, atS -> speeds[(int) (atS / 2)]))).isZero();
+  }
+
+  /** Any command may be a revoked shell's, which its device runs after 3 s. */
+  @KnownIssue
+  @Test
+  void aColdServerAnswersInTimeUnderATenfoldFlood() {
+    var model = new LoadModel(SEED, Sessions.SHORT);
+    var seconds = model.run(30, _ -> 10, atS -> Math.min(1, (atS + 2) / 7));
+
+    assertThat(slowestMs(seconds)).isLessThan(3000);
   }
 
   @ParameterizedTest

@@ -30,6 +30,18 @@ class WokenServerTest {
     assertThat(wakeToACommandOf(newLogin()).await()).isEqualTo(PERMITTED);
   }
 
+  /** This one it could have known of, had it read its dead lines again. */
+  @Test
+  @KnownIssue
+  void alsoIfTheLoginCameLongBeforeThePause() {
+    Shell later = newLogin();
+    far.server().process().resume();
+    world.runFor(ofSeconds(15));
+    far.server().process().pause();
+
+    assertThat(wakeToACommandOf(later).await()).isEqualTo(PERMITTED);
+  }
+
   @Test
   void itPermitsOneASecondLater() {
     Shell later = newLogin();
