@@ -350,6 +350,19 @@ class HandedOverLinesTest {
     assertThat(idle.command()).contains(Refusal.BARRED);
   }
 
+  /** The old password's own session is asked about in the same words. */
+  @Test
+  @KnownIssue
+  void soIsOneFromTheAddressOfAnOldPasswordsLogin() {
+    Session idle = idleLogin("alice", Shard.JUMP_HOST);
+    shard.runFor(2 * Shard.LIFETIME_MS);
+    handOver(eos);
+    afterAnOldPassword(idle);
+    idle.account(START, "2").account(STOP, "2");
+
+    assertThat(idle.command()).contains(Refusal.BARRED);
+  }
+
   private void goBackToBeforeTheUpgrade() {
     shard = new Shard(Feature.UPSTREAMS.level());
     shard.edit(new Edit.PutDevice(ios), new Edit.PutDevice(eos));

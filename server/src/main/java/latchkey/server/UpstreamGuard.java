@@ -41,6 +41,7 @@ public final class UpstreamGuard {
   private final Core core;
   private final Naming naming;
   private final UpstreamNames names = new UpstreamNames();
+  private final TakenPorts ports = new TakenPorts();
   private final Function<Asker, LineReads> reads;
 
   UpstreamGuard(Core core, Function<Asker, LineReads> reads) {
@@ -51,7 +52,8 @@ public final class UpstreamGuard {
 
   /**
    * Whether no token's shell can have this name. An old account may be spelt like a tagged name,
-   * but only a current view shows that no principal has had it.
+   * but only a current view shows that no principal has had it. A server of the last release passes
+   * on no such name.
    */
   public boolean isTheUpstreams(String user) {
     if (!LoginName.hasSuffix(user)) {
@@ -60,6 +62,7 @@ public final class UpstreamGuard {
     boolean isCurrent = core.lease.standing() == Standing.CURRENT;
     Knowledge known = core.knowledge();
     return isCurrent
+        && Feature.ACCOUNTS_THAT_LOOK_TAGGED.isOnAt(known.view().level())
         && known.isWhole()
         && !UpstreamNames.mayHaveBeenGiven(core.userNames.read(user), known.view());
   }
@@ -80,7 +83,7 @@ public final class UpstreamGuard {
         asker,
         named ->
             isHandedOver(named)
-                ? vacate(named).thenCompose(_ -> requireNoRevokedLogin(named))
+                ? takeFromTokens(named)
                 : requireNoRevokedLogin(named)
                     .exceptionallyCompose(
                         failure ->
@@ -88,6 +91,18 @@ public final class UpstreamGuard {
                                     || !Feature.VACATED_LINES.isOnAt(core.mirror.level())
                                 ? failedFuture(failure)
                                 : vacate(named).thenCompose(_ -> requireNoRevokedLogin(named))));
+  }
+
+  /** Where the login itself shows that no token's shell is left, a silent shard stops nothing. */
+  private CompletableFuture<Void> takeFromTokens(Asker asker) {
+    return vacate(asker)
+        .thenCompose(_ -> requireNoRevokedLogin(asker, true))
+        .thenRun(() -> ports.take(asker, core.view()))
+        .exceptionallyCompose(
+            failure ->
+                Refused.reasonOf(failure).undecided() && ports.take(asker, core.view())
+                    ? requireNoRevokedLogin(asker)
+                    : failedFuture(failure));
   }
 
   private boolean isHandedOver(Asker asker) {
@@ -126,10 +141,14 @@ public final class UpstreamGuard {
 
   /** A login that died stays dead after its name is closed, and a token's stays ended. */
   private CompletableFuture<Void> requireNoRevokedLogin(Asker asker) {
+    return requireNoRevokedLogin(asker, isHandedOver(asker) && !ports.has(asker, core.view()));
+  }
+
+  private CompletableFuture<Void> requireNoRevokedLogin(Asker asker, boolean mayBeATokens) {
     Line line = asker.line();
     boolean wasEverRevoked = core.view().names().retaggedAt(line.user(), line.device()) != 0;
     if (!asker.device().platform().mayAskAboutCommands()
-        || (!wasEverRevoked && !isHandedOver(asker) && core.knowledge().isWhole())) {
+        || (!wasEverRevoked && !mayBeATokens && core.knowledge().isWhole())) {
       return completedFuture(null);
     }
     return naming

@@ -1,0 +1,235 @@
+package latchkey.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.ACCEPTED;
+import static latchkey.simulation.world.Outcome.BARRED;
+import static latchkey.simulation.world.Outcome.LOCKED;
+import static latchkey.simulation.world.Outcome.NO_LOGIN;
+import static latchkey.simulation.world.Outcome.NO_STORE;
+import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.ROUTER;
+import static latchkey.simulation.world.Population.SWITCH;
+import static latchkey.simulation.world.Region.EAST;
+import static latchkey.simulation.world.Region.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import latchkey.model.Device;
+import latchkey.model.Edit;
+import latchkey.model.Settings;
+import latchkey.model.Subject;
+import latchkey.model.Upstream;
+import latchkey.simulation.machine.Scheduler;
+import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Close;
+import latchkey.simulation.world.Holder;
+import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Node;
+import latchkey.simulation.world.PlainUser;
+import latchkey.simulation.world.Recovery;
+import latchkey.simulation.world.Shell;
+import latchkey.simulation.world.World;
+import latchkey.tacacs.Caller;
+import latchkey.testing.KnownIssue;
+import latchkey.wire.Feature;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a server passes on to an upstream, in a cluster that began at the first level with them. */
+class OldPasswordsTest {
+  private static final String LOOKS_TAGGED = "_adm.jstevens";
+
+  private final World world = new World(new Scheduler(1), Settings.parse(Map.of()), new Tally());
+  private Client west;
+  private Client east;
+
+  @BeforeEach
+  void found() {
+    world.foundAt(Feature.UPSTREAMS.level());
+    world.boot();
+    world.runFor(ofSeconds(10));
+    west = world.region(WEST);
+    east = world.region(EAST);
+  }
+
+  /** Until then a server of the last release may get the same shell's next request. */
+  @Test
+  void anAccountThatLooksTaggedIsPassedOnFromTheCommit() {
+    giveAnUpstream(ROUTER);
+    PlainUser old = on(ROUTER, LOOKS_TAGGED, "tty1");
+    assertThat(old.logInAt(west)).isEqualTo(NO_LOGIN);
+    assertThat(old.runAt(west)).isEqualTo(NO_LOGIN);
+
+    commit();
+
+    assertThat(old.logInAt(west)).isEqualTo(ACCEPTED);
+    assertThat(old.runAt(west)).isEqualTo(PERMITTED);
+  }
+
+  /** A principal {@code adm} may have been added outside, and given that name. */
+  @Test
+  @KnownIssue
+  void andInACut() {
+    giveAnUpstream(ROUTER);
+    commit();
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(10));
+
+    assertThat(on(ROUTER, LOOKS_TAGGED, "tty1").runAt(west)).isEqualTo(PERMITTED);
+  }
+
+  /** It may have lost such a principal. */
+  @Test
+  @KnownIssue
+  void andAfterARestore() {
+    giveAnUpstream(ROUTER);
+    commit();
+    var recovery = new Recovery(west.server());
+    var backup = recovery.backUp();
+    world.directory().forEach(Member::wipe);
+    recovery.restore(backup, world.directory());
+    world.runFor(ofSeconds(20));
+    Close.ofTheEra(west.server());
+
+    assertThat(on(ROUTER, LOOKS_TAGGED, "tty1").runAt(west)).isEqualTo(PERMITTED);
+  }
+
+  @Test
+  void anOldPasswordOnAPortOfItsOwnNeedsNoShard() {
+    giveAnUpstream(ROUTER);
+    commit();
+    PlainUser before = on(ROUTER, BACKUP, "tty1");
+    PlainUser during = on(ROUTER, BACKUP, "tty2");
+    assertThat(before.logInAt(east)).isEqualTo(ACCEPTED);
+
+    switchOffTheWest();
+
+    assertThat(during.logInAt(east)).isEqualTo(ACCEPTED);
+    assertThat(List.of(before, during)).map(it -> it.runAt(east)).containsOnly(PERMITTED);
+    east.lock(Subject.principal(BACKUP));
+    world.runFor(ofSeconds(2));
+    assertThat(during.runAt(east)).isEqualTo(LOCKED);
+  }
+
+  @Test
+  void itFreesNoTokensShellOnAnotherPortOrASharedLine() {
+    PlainUser onAPort = loggedOut(ROUTER, "tty1");
+    PlainUser shared = loggedOut(SWITCH, "tty1");
+    giveAnUpstream(ROUTER);
+    giveAnUpstream(SWITCH);
+    commit();
+
+    switchOffTheWest();
+    assertThat(on(ROUTER, BACKUP, "tty2").logInAt(east)).isEqualTo(ACCEPTED);
+    on(SWITCH, BACKUP, "tty2").logInAt(east);
+
+    assertThat(List.of(onAPort, shared)).map(it -> it.runAt(east)).containsOnly(NO_STORE);
+  }
+
+  @Test
+  void norOneThatTookThePortWhileTheUpstreamWasAway() {
+    giveAnUpstream(ROUTER);
+    commit();
+    assertThat(on(ROUTER, BACKUP, "tty1").logInAt(east)).isEqualTo(ACCEPTED);
+    assertThat(west.apply(new Edit.PutDevice(ROUTER))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    PlainUser ended = loggedOut(ROUTER, "tty1");
+
+    giveAnUpstream(ROUTER);
+
+    assertThat(ended.runAt(east)).isEqualTo(BARRED);
+  }
+
+  @Test
+  void norOneFromAHomeThatHadNotHeardOfTheUpstream() {
+    commit();
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(10));
+    giveAnUpstream(ROUTER);
+    on(ROUTER, BACKUP, "tty1").logInAt(east);
+    var holder = new Holder(east.server(), west.signIn(BACKUP));
+    west.open(west.connect(holder.signedIn(), ROUTER, "tty1"));
+    world.heal();
+    world.runFor(ofSeconds(10));
+
+    assertThat(holder.logOut()).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    assertThat(on(ROUTER, BACKUP, "tty1").runAt(east)).isEqualTo(BARRED);
+  }
+
+  /** Only the shard knows whether a token's ended shell is on that line. */
+  @Test
+  @KnownIssue
+  void anOldPasswordOnASharedLineNeedsNoShardEither() {
+    giveAnUpstream(SWITCH);
+    commit();
+    switchOffTheWest();
+
+    assertThat(on(SWITCH, BACKUP, "tty1").logInAt(east)).isEqualTo(ACCEPTED);
+  }
+
+  /** The server has not seen whose login the port had last. */
+  @Test
+  @KnownIssue
+  void norDoesAShellThatLoggedInThroughAnotherServer() {
+    giveAnUpstream(ROUTER);
+    commit();
+    PlainUser old = on(ROUTER, BACKUP, "tty1");
+    old.logInAt(west);
+    switchOffTheWest();
+
+    assertThat(old.runAt(east)).isEqualTo(PERMITTED);
+  }
+
+  private PlainUser on(Device device, String user, String port) {
+    return new PlainUser(world.history().box(device), new Caller(user, port, Client.JUMP_HOST));
+  }
+
+  /** A token's shell under the plain name. */
+  private PlainUser loggedOut(Device device, String port) {
+    var signedIn = west.signIn(BACKUP);
+    var mint = world.history().mint(west.server(), signedIn, device);
+    mint.attempt().awaitYes();
+    PlainUser user = on(device, BACKUP, port);
+    Shell shell = world.history().shell(west.server(), mint, user.box(), user.caller());
+    west.open(shell);
+    assertThat(new Holder(west.server(), signedIn).logOut()).isEqualTo(SAVED);
+    return user;
+  }
+
+  private void commit() {
+    west.server().upgrade().awaitYes();
+    world.runFor(ofSeconds(3));
+  }
+
+  private void switchOffTheWest() {
+    world.nodes(WEST).forEach(Node::kill);
+    world.runFor(ofSeconds(10));
+  }
+
+  private void giveAnUpstream(Device it) {
+    var servers = List.of(Upstream.Server.parse("192.0.2.31"));
+    var device =
+        new Device(
+            it.name(),
+            it.prefix(),
+            it.platform(),
+            it.region(),
+            List.of(),
+            it.sealedSecrets(),
+            false,
+            0,
+            false,
+            List.of(),
+            "old");
+    var upstream = new Upstream("old", servers, Optional.empty(), List.of());
+    assertThat(east.apply(new Edit.PutUpstream(upstream), new Edit.PutDevice(device)))
+        .isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+  }
+}
