@@ -26,6 +26,10 @@ So the server took a command before it could read that line. The logs do not say
 With that fix, the run on four CPUs denied no good command and broke no promise. It failed because four mints, four redemptions and a probe got an error that no fault explains. The examples that it printed were all sent within 0.6 s.
 The CPUs were 97% busy. Six new members had just started, one said that it could not run for 42% of the time, and for about a second processes could not reach the leaders of an old shard and a new one. So we infer too little CPU for 24 processes. The test asks for eight.
 
+A second reading of the logs found no more. The errors end between 17.0 and 18.3 s of the load, which is 5 to 6 s after the new shards had leaders and a second before the restart. No election, and no loss of a lease, falls in that time.
+Three things in it have no part of the code in common: one server lost the leader of a new shard, the other lost that of the old one, and an audit record found no second copy in 1.8 s. A new leader also said that both its peers took 151 ms or more to answer. That speaks for the machine, and against a fault in the hand-over.
+But members log no step of a hand-over and no wait for the CPU between their warnings, and the history was not kept. So **the cause is still not proven**.
+
 ## A tenth
 
 `DrainIT` failed once at fa95a8ad, on four of its eight CPUs, 92% busy. The checker found no violation, but one redemption took 2,198 ms where the test allows 2,000.

@@ -27,7 +27,7 @@ Twelve rows said that they accepted more than their limit needs.
 | `LocalLockCheck.check`, `unknown_subject` | Narrowed. Some view that the region may have had must lack the name |
 | `mayLockLocally` | Narrowed for sign-ins, to the lock's own region. Still wide for mints, logins and commands |
 | `mayShareLines` | Not wide. The time that it never lets run out is a day, and a random run lasts 90 s |
-| The other eight | Not narrowed. With `mayLockLocally` they are listed as a known issue of the checkers. They have no expected-to-fail test |
+| The other eight | Not narrowed. With `mayLockLocally` they are listed as a known issue of the checkers. The drill's and the independent check's were [narrowed later](c-narrower-excuses-of-the-drill-and-the-independent-check.md) |
 
 Only `Truth.dueIndex` among them could hide a permit. The drill and the independent check both demand that denial.
 

@@ -42,7 +42,8 @@ We first left this open, since a folder under `/tmp` would put a credential on t
 | **Only the notes go to the temporary folder** | Chosen |
 
 The folder's name is a hash of the key and the home's path, so two homes stay apart. The command reads it only if it is no link, has mode 0700 and can be written. Python's note is the credential itself, with mode 0600, as it is in a home.
-If `TMPDIR` cannot be written either, nothing on the machine says which sign-ins were made there. That is a row of the limits, and `logout` exits 1.
+If `TMPDIR` cannot be written either, nothing on the machine says which sign-ins were made there. `logout` then exits 1.
+We called that a limit, and a second reader showed that it is a choice: a machine's identity can be read where nothing can be written, and each sign-in could carry it. Only clones look alike. That would change the API, and was not built. It is a known issue (`JobTokensTest.andALogoutThereStillFindsItsSignIn`).
 
 ## Tests
 

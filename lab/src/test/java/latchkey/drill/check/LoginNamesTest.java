@@ -21,6 +21,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import latchkey.drill.history.Mark;
 import latchkey.drill.history.Session.Protocol;
 import latchkey.drill.workload.Fault;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,6 +140,16 @@ class LoginNamesTest {
 
     drill.revoke(TOKEN, ELSEWHERE, 5);
     assertThat(drill.violations()).isEmpty();
+  }
+
+  @KnownIssue
+  @Test
+  void butNotForAMarkFromBeforeThat() {
+    logIn(IOS, 1).command(30, NO);
+    drill.revoke(TOKEN, ELSEWHERE, 5);
+    drill.over(Protocol.RADIUS).logIn(IOS, 20);
+
+    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
   }
 
   @Test
