@@ -462,6 +462,13 @@ class CommandSecretsTest {
     assertThat(mask("command", "Canary7")).doesNotContain("Canary");
   }
 
+  /** Masking follows no mode, so it takes this name for an SNMP community's. */
+  @Test
+  @KnownIssue
+  void aNameStaysThoughItsCommandCouldHoldASecretInAnotherMode() {
+    assertThat(mask("command", "config firewall policy\nedit 7\nset name Web1")).endsWith("Web1");
+  }
+
   @Test
   void aPairOfAnyNameMayHoldACommand() {
     assertThat(mask("attributes", "V=\"x=snmp-server user u g v3 auth sha Canary\""))
