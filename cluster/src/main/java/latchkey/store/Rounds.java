@@ -133,6 +133,9 @@ final class Rounds {
   private long finished;
   private int misses;
 
+  /** For this many rounds in a row, pages were awaited and no source that has them was heard. */
+  private int silentRoundsOfAFetch;
+
   /** The highest index that two directory members have been seen to reach. */
   private long agreedIndex;
 
@@ -559,9 +562,15 @@ final class Rounds {
         return;
       }
       direct = directAnswers >= 2;
-      if (hasMajority() || revealed > mirror.index()) {
-        sources.keySet().stream().filter(not(heard::contains)).forEach(download::abandon);
+      boolean couldFetch = hasMajority() || revealed > mirror.index();
+      if (couldFetch) {
+        // A source that answers again may never have got the requests from before its silence.
+        boolean wasSilent = silentRoundsOfAFetch >= MISSES_FOR_A_CUT;
+        sources.keySet().stream()
+            .filter(source -> wasSilent || !heard.contains(source))
+            .forEach(download::abandon);
       }
+      silentRoundsOfAFetch = couldFetch || !download.isRunning() ? 0 : silentRoundsOfAFetch + 1;
       if (hasMajority() && castsDoubt()) {
         divergence.notRuledOut();
       } else if (hasMajority()) {
