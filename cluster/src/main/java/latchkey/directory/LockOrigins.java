@@ -13,6 +13,7 @@ import latchkey.model.Marks;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
+import latchkey.wire.Since;
 
 /**
  * Which lost lock each lock stands for that a restore, or a late witness, has made again. Each lock
@@ -22,6 +23,7 @@ public final class LockOrigins {
   /** The origin of a lock that stands for no lock, but for an edit that could not be made. */
   public static final long AN_EDIT = 0;
 
+  @Since(6)
   private record Copy(long index, long origin) {}
 
   private static final Codec<Copy> COPIES = Codec.of(Copy.class);

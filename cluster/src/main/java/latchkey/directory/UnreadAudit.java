@@ -17,6 +17,7 @@ import latchkey.model.Names;
 import latchkey.wire.Codec;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
+import latchkey.wire.Since;
 
 /**
  * The part of the audit log that may tell of changes which an override has lost, and which no
@@ -31,6 +32,7 @@ public final class UnreadAudit {
    */
   public record Period(long basis, long sinceMs, long untilMs, long[] tips) {}
 
+  @Since(6)
   private record Stored(Optional<Period> period, long[] taken) {}
 
   private static final Codec<Stored> STORED = Codec.of(Stored.class);

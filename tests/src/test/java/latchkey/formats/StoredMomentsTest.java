@@ -57,7 +57,22 @@ class StoredMomentsTest {
           "SampleScenarios#tokensMoveToAnotherRegionsSecondShard",
           "SampleScenarios#aLoginComesOverRadius",
           "SampleScenarios#aPrincipalIsAddedWhereNamesMayCollide",
-          "SampleScenarios#aLargeChangeNamesItsRecords");
+          "SampleScenarios#aLargeChangeNamesItsRecords",
+          "RareShapeScenarios#anOverrideTakesWhatTheAuditLogDenies",
+          "RareShapeScenarios#aWitnessReturnsWithALockAndARetiredName",
+          "RareShapeScenarios#aServerIsMissed",
+          "RareShapeScenarios#aHelpDeskWithAnIdentityIsRemoved",
+          "RareShapeScenarios#aRevokedBoxReturnsToItsNetwork",
+          "RareShapeScenarios#anIosPortIsDoubtedBesideRadiusLoginsThatStopAndAreAnswered",
+          "RareShapeScenarios#aDeviceWithManyIdleLinesIsHandedOver",
+          "RareShapeScenarios#aRegionStandsStillThroughLargeEdits",
+          "ClosedLinesTest#noOtherServerPermitsItWhileItsShardIsDown",
+          "TakenAddressTest#aBoxThatMovesKeepsItsShellsOnPortsThatTheFormerRecordDidNotUse",
+          "LogoutTest#soItDoesWithNoExecOfTheFirstRunsIfTheBoxAnswersPrompts",
+          "LogoutTest#withNoAccountingALogoutSparesTheNextRunOnThePortWhicheverServersItAsks",
+          "LogoutTest#norIfItWasRevokedAloneThoughAnotherSignInOfThatTimeStillDoes",
+          "UpgradeToNamesTest#aRenamedDevicesShellIsListedUnderTheIdThatItsMintGave",
+          "StalledStepTest#aSenderThatWasReleasedLeavesTheShellsToTheReceiver");
 
   @BeforeAll
   static void pickAfreshIfAsked() throws IOException, ReflectiveOperationException {

@@ -1,6 +1,5 @@
 package latchkey.simulation;
 
-import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Population.BACKUP;
 import static latchkey.simulation.world.Population.SWITCH;
@@ -11,17 +10,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import latchkey.consensus.Done;
-import latchkey.directory.AuditedDenials;
 import latchkey.directory.DirectoryClient;
 import latchkey.directory.Footprint;
 import latchkey.directory.ListedServer;
 import latchkey.directory.Proposal;
-import latchkey.directory.UnreadAudit;
 import latchkey.model.AccessRequest;
 import latchkey.model.AdminRight;
 import latchkey.model.Conditions;
@@ -30,7 +26,6 @@ import latchkey.model.Digest;
 import latchkey.model.Edit;
 import latchkey.model.Grant;
 import latchkey.model.LineKind;
-import latchkey.model.Mark;
 import latchkey.model.OnRequest;
 import latchkey.model.Platform;
 import latchkey.model.PlatformProfile;
@@ -45,12 +40,8 @@ import latchkey.model.Upstream;
 import latchkey.simulation.machine.Scheduler;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Drainage;
-import latchkey.simulation.world.Member;
-import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
-import latchkey.simulation.world.Recovery;
-import latchkey.simulation.world.Region;
 import latchkey.simulation.world.World;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
@@ -199,36 +190,6 @@ class SampleScenarios {
   }
 
   @Test
-  void anOverrideTakesWhatTheAuditLogDenies() {
-    for (int change = 0; change < 25; change++) {
-      west.revoke(BACKUP);
-    }
-    world.runFor(ofMinutes(2));
-    var backup = new Recovery(west.server()).backUp();
-    Member survivor = world.directory().getFirst();
-    survivor.backUp();
-    world.directory().forEach(Member::wipe);
-    survivor.rollBack();
-    survivor.startWithOverride();
-    world.directory().forEach(Node::start);
-    LostDirectoryTest.awaitNewEra(world, backup, Region.ALL);
-
-    var directory = new DirectoryClient(west.server().around());
-    UnreadAudit.Period period = await(directory.beginReading()).orElseThrow();
-    long lost = period.tips()[0] + 1;
-    await(
-        directory.deny(
-            new AuditedDenials(
-                lost,
-                lost,
-                List.of(new Mark(Mark.Kind.LOCK, Subject.principal(BACKUP), 0)),
-                List.of(Population.GRANT.name()),
-                List.of(SWITCH.prefix()),
-                true)));
-    await(directory.endReading(period));
-  }
-
-  @Test
   void aCommitThatAskedNoShardRetiresEveryName() {
     var older = new World(new Scheduler(1), Settings.parse(Map.of()), new Tally());
     older.foundAt(Feature.LOGIN_NAMES.level() - 1);
@@ -310,11 +271,6 @@ class SampleScenarios {
             window,
             offer,
             request));
-  }
-
-  private <T> T await(CompletableFuture<T> answer) {
-    assertThat(world.scheduler().runUntil(answer::isDone, 10_000)).isTrue();
-    return answer.join();
   }
 
   private void save(Edit... edits) {
