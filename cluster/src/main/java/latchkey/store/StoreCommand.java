@@ -154,7 +154,7 @@ public sealed interface StoreCommand {
       return hash.high();
     }
 
-    Occasion occasion(long nowMs) {
+    public Occasion occasion(long nowMs) {
       return new Occasion(nowMs, sender.map(Sender::remoteAddress).orElse(""));
     }
   }

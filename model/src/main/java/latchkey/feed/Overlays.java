@@ -7,6 +7,7 @@ import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.EstateEditor;
+import latchkey.model.Grant;
 import latchkey.model.Mark;
 import latchkey.model.PlatformProfile;
 import latchkey.model.Platforms;
@@ -91,15 +92,16 @@ final class Overlays {
     if (from.reach() < outlook.reach()) {
       List<Notice> later =
           outlook.after(from.reach()).notices().stream().filter(Notice::changesRights).toList();
-      Estate ahead = later.isEmpty() ? from.ahead() : withRules(from.ahead(), later);
+      Estate ahead = later.isEmpty() ? from.ahead() : withRules(from.ahead(), later, view.level());
       from = new Ruled(from.base(), outlook.reach(), ahead);
     }
     ruled = from;
     return from.ahead();
   }
 
-  private static Estate withRules(Estate base, List<Notice> notices) {
-    var editor = new EstateEditor(base);
+  private static Estate withRules(Estate base, List<Notice> notices, int level) {
+    Estate settled = base;
+    var editor = new EstateEditor(base, level);
     var edited = new HashMap<String, Device>();
     for (Notice notice : notices) {
       notice.rules().stream().filter(edit -> fits(edit, base)).forEach(editor::apply);
@@ -111,13 +113,28 @@ final class Overlays {
           editor.apply(new Edit.PutDevice(next));
         }
       }
-      // What a removal takes with it is settled before a later change adds the record again.
-      if (!editor.ended().isEmpty()
-          || notice.rules().stream().anyMatch(Edit.RemoveGrant.class::isInstance)) {
-        editor = new EstateEditor(editor.done());
+      // What a change takes with it is settled before a later one undoes it.
+      if (!editor.ended().isEmpty() || mayEndApprovals(notice, settled)) {
+        settled = editor.done();
+        editor = new EstateEditor(settled, level);
       }
     }
     return editor.done();
+  }
+
+  private static boolean mayEndApprovals(Notice notice, Estate before) {
+    return notice.rules().stream()
+        .anyMatch(
+            edit ->
+                edit instanceof Edit.RemoveGrant
+                    || (edit instanceof Edit.PutGrant(Grant grant)
+                        && (grant.onRequest().isPresent()
+                            || before
+                                .policy()
+                                .grants()
+                                .getOrDefault(grant.name(), grant)
+                                .onRequest()
+                                .isPresent())));
   }
 
   /** Devices keep their platforms and upstreams here, until the edits that move them have come. */

@@ -187,7 +187,7 @@ final class Foresight {
     if (awaits(line)) {
       return completedFuture(redeem.unsure());
     }
-    if (lacksARole(line.user(), line.device())) {
+    if (lacksARole(line.user(), line.device(), redeem.occasion(lease.timeMs()))) {
       return completedFuture(redeem.forbidden(Refusal.NO_ROLE));
     }
     if (!outlook.concerns(line, known.view())) {
@@ -232,6 +232,10 @@ final class Foresight {
   }
 
   private boolean lacksARole(String principal, String device) {
-    return estate().privilege(principal, device, Occasion.at(lease.timeMs())) == Policy.NO_ROLE;
+    return lacksARole(principal, device, Occasion.at(lease.timeMs()));
+  }
+
+  private boolean lacksARole(String principal, String device, Occasion occasion) {
+    return estate().privilege(principal, device, occasion) == Policy.NO_ROLE;
   }
 }

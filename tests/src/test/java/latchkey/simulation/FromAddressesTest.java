@@ -79,16 +79,38 @@ class FromAddressesTest {
     assertThat(runNaming("192.0.2.5", logIn(BOB, "203.0.113.9"))).isEqualTo(Outcome.RULE);
   }
 
+  @Test
+  void aRegionThatHasOnlyTheNoticeOfAnEditRefusesALoginFromOutside() {
+    world.runFor(ofSeconds(5));
+    world.nodes(WEST).forEach(it -> it.process().pause());
+    world.runFor(ofSeconds(5));
+    ImagesTest.saveABulkyEdit(world, Region.EAST, 0);
+    world.region(Region.EAST).apply(new Edit.RemoveGrant(Population.GRANT.name()));
+    world.runFor(ofSeconds(3));
+    world.cutOff(WEST);
+    world.directory().get(WEST.number()).kill();
+    world.nodes(WEST).forEach(it -> it.process().resume());
+    world.runFor(ofSeconds(10));
+
+    assertThat(west.server().broker().knowledge().isWhole()).isFalse();
+    assertThat(connect(BACKUP, "203.0.113.9").redeem()).isEqualTo(Outcome.NO_ROLE);
+    assertThat(logIn(BACKUP, "192.0.2.5").run("/bin/ls")).isEqualTo(Outcome.PERMITTED);
+  }
+
   private Outcome runNaming(String address, Shell shell) {
     return shell.runAt(west.server(), "/bin/ls", new Caller(shell.name(), "ssh", address)).await();
   }
 
   private Shell logIn(String user, String address) {
+    return west.open(connect(user, address));
+  }
+
+  private Shell connect(String user, String address) {
     var mint =
         world
             .history()
             .mint(west.server(), west.signIn(user), Population.device(WEST, Platform.LINUX));
     mint.attempt().awaitYes();
-    return west.open(world.history().shell(west.server(), mint, "ssh", address));
+    return world.history().shell(west.server(), mint, "ssh", address);
   }
 }

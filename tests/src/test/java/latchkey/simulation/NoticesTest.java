@@ -2,6 +2,7 @@ package latchkey.simulation;
 
 import static latchkey.simulation.world.Population.BACKUP;
 import static latchkey.simulation.world.Population.GRANT;
+import static latchkey.simulation.world.Population.MONITOR;
 import static latchkey.simulation.world.Region.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,19 +14,30 @@ import latchkey.feed.Knowledge;
 import latchkey.feed.Mirror;
 import latchkey.feed.Notices;
 import latchkey.feed.PackedNotices;
+import latchkey.model.AccessRequest;
+import latchkey.model.AccessRequest.State;
+import latchkey.model.Conditions;
 import latchkey.model.Device;
 import latchkey.model.Edit;
+import latchkey.model.Estate;
 import latchkey.model.Grant;
 import latchkey.model.LocalLocks;
+import latchkey.model.Occasion;
+import latchkey.model.OnRequest;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
+import latchkey.model.Role;
 import latchkey.simulation.world.Population;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What notices tell a mirror, beside what the deltas do. */
 class NoticesTest {
+  private static final long TWO_HOURS_MS = 7_200_000;
+
   private final Mirror directory = new Mirror();
   private final Notices notices = Notices.of(directory);
   private final Mirror behind = new Mirror();
@@ -83,6 +95,57 @@ class NoticesTest {
     directory.step(new Delta.Edited(List.of(new Edit.PutDevice(regrouped))));
 
     assertThat(told().estate().deviceAt(regrouped.prefix())).isEqualTo(regrouped);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"operator, 1000", "other, 7200000"})
+  void anApprovalThatAnEditOfItsGrantEndedStaysEndedWhenThatIsUndone(String role, long longestMs) {
+    Grant rule = offering(GRANT.role(), TWO_HOURS_MS);
+    var approval =
+        new AccessRequest(rule.name(), "why", TWO_HOURS_MS, 1, State.APPROVED, MONITOR, 1);
+    var approved =
+        new Grant(
+            "request",
+            List.of(),
+            List.of(),
+            rule.role(),
+            List.of(BACKUP),
+            List.of(Population.ROUTER.name()),
+            List.of(),
+            new Conditions(List.of(), 0, 1 + TWO_HOURS_MS),
+            Optional.empty(),
+            Optional.of(approval));
+    edit(new Edit.RemoveGrant(GRANT.name()), new Edit.PutRole(new Role("other", 1, List.of())));
+    edit(new Edit.PutGrant(rule), new Edit.PutGrant(approved));
+    behind.jumpTo(directory.view());
+    assertThat(hasARoleAfterAMinute(behind.view().estate())).isTrue();
+
+    edit(new Edit.PutGrant(offering(role, longestMs)));
+    edit(new Edit.PutGrant(rule));
+
+    assertThat(hasARoleAfterAMinute(told().estate())).isFalse();
+  }
+
+  private static boolean hasARoleAfterAMinute(Estate estate) {
+    return estate.rights(BACKUP, Population.ROUTER.name(), Occasion.at(60_000)) != null;
+  }
+
+  private static Grant offering(String role, long longestMs) {
+    return new Grant(
+        "rule",
+        List.of("*"),
+        List.of("*"),
+        role,
+        List.of(),
+        List.of(),
+        List.of(),
+        Conditions.NONE,
+        Optional.of(new OnRequest(List.of(MONITOR), List.of(), longestMs)),
+        Optional.empty());
+  }
+
+  private void edit(Edit... edits) {
+    directory.step(new Delta.Edited(List.of(edits)));
   }
 
   private PackedNotices packed() {
