@@ -4,18 +4,8 @@ is then cut off. It must deny that shell (P6), and serve a third job's (P7). Fir
 still. Then its members are down, and its server restarts before they are back."""
 
 import time
-import uuid
 
-from shells import Shell, admin, check, mark, need, run
-
-
-def flood(lab, server, job):
-    credential, owner = admin(lab, server), job["name"] + ":" + lab.device(1)["name"]
-    for _ in range(4):
-        ids = (f"token:{uuid.uuid4().hex[:16]}:{owner}" for _ in range(5000))
-        marks = [{"kind": "revoke", "token": it} for it in ids]
-        body = {"request_id": str(uuid.uuid4()), "marks": marks}
-        need("a flood is saved", lab.post(server, "/v1/marks", body, credential)[0], 200)
+from shells import Shell, check, flood, mark, need, run
 
 
 def scenario(lab):

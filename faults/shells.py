@@ -85,6 +85,15 @@ def mark(lab, server, kind, wait=2.1, **subject):
     return reply["index"]
 
 
+def flood(lab, server, job):
+    credential, owner = admin(lab, server), job["name"] + ":" + lab.device(1)["name"]
+    for _ in range(4):
+        ids = (f"token:{uuid.uuid4().hex[:16]}:{owner}" for _ in range(5000))
+        marks = [{"kind": "revoke", "token": it} for it in ids]
+        body = {"request_id": str(uuid.uuid4()), "marks": marks}
+        need("a flood is saved", lab.post(server, "/v1/marks", body, credential)[0], 200)
+
+
 def listed_line(lab, server, job):
     return call(
         lab, server, "GET", "/v1/logins?principal=" + job["name"], None, admin(lab, server)

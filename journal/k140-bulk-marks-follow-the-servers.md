@@ -37,3 +37,10 @@ Only one mint in 50 ms could wait for a probe of a silent shard, and the rest we
   Other regions' servers gave 62 of those, for a shard that was down. So closed ports would have saved none: the other three devices would have gone there too.
 - **A cold tunnel.** Opening tunnels before the ports would keep them closed for seconds whenever a far region is down, and a device with a fallback then runs its commands. A crowd needs its witness to speak for it, which changes the threat model.
 - **A server that reaches nobody.** Take two histories. In one it alone is isolated, and the shell is good. In the other all servers are, and the shell was revoked 2 s ago. It sees the same silence. Any answer but FAIL lets the second run on a device with a fallback.
+
+## Their expected failures
+
+Work takes no time in the simulation. So `CrowdHealTest` stops a server for as long as a step's marks took each of the 38 above, and asks that it keep its lease, for one batch and for a heal's flood. That is a model of the cost, and shows no storm. A cure that takes a batch in slices would pass it.
+Our first version only ran a good shell's commands, and passed: one shell waits out the stop, and then gets its permit.
+
+`BeforeOutlinesTest` has the catch-up across a commit, and `LateRegionTest` the moved device and the floods.

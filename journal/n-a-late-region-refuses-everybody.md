@@ -43,15 +43,25 @@ A member at first forgot that it was cut off whenever it had just stalled for 0.
 
 A server kept what it had fetched for a silent witness only in memory. It now also writes that beside its snapshots, and takes no lease until the witness has it.
 
+## What a model tester found in this fix
+
+| Fault | Cause | Cure |
+|---|---|---|
+| With the members down, a mark behind a flood was missed if the server had restarted, or had last heard of a cut | A server began to look out only after its witness's first answer, and took outlines only if the last one said that the region was connected | It looks out from 4 s after its start. After a cut it takes outlines from a member that has answered for 6.5 s |
+| A grant that was renamed in a large change gave no role in the cut | The outline kept the removal, and left the new grant out | It keeps up to 100 gifts of each kind, and every new grant beside a removal |
+| One job's steady stream of marks stopped everybody after a stall | Each small outline told its marks whole, and they used up the 32 KiB | After 8 KiB they name only the owners, about once a second. That lasts for some minutes |
+
+The first cure was not enough for [a server with no snapshot](n-a-server-with-no-snapshot-fetches-nothing.md). A reader also saw that [restores dropped the doubts](n-a-restore-drops-an-outlines-doubts.md).
+
 ## What cannot be decided
 
 - **The names do not arrive.** In one history the missing changes revoke this shell, and in the other somebody else's. The region has had the same bytes in both, and the link has carried all that it can. So it refuses everybody. For a region that stands still we stop at 32 KiB of outlines, which is a choice: in a true cut those bytes wait, and compete with the heal.
-- **No disk of the region keeps it.** Its members are down, and its servers are down too, or lose their snapshot folders. It then starts in a cut with the same disks and inputs as if nothing had been saved.
+- **No disk of the region keeps it.** Its members are down, and its servers are down too, or lose their snapshot folders. It then starts in a cut with the same disks and inputs as if nothing had been saved. A server's first 4 s, and its wait for a turn in a crowd, count as down too. Those are choices.
 
 ## Cost
 
 - A principal in doubt loses its good shells too, until the marks come. In a cut that is until the heal.
-- While an outline binds, a device with `no_fallback` gets FAIL and not ERROR for an undecided command. A device may lack a role that it has through a group which it has just joined in a large change.
+- While an outline binds, a device with `no_fallback` gets FAIL and not ERROR for an undecided command. A device may lack a role that it has through a group which it has just joined together with over 100 others.
 - A cut leaves up to 64 KiB waiting for each member, where it left 32.
 
 **Tests.** `LateRegionTest`, `OutlinesTest`, `LeaseEndsTest.andIfTheMembersWereDownAndTheServersRestart`, and `faults/revocation-late-region-misses-a-mark-behind-a-flood.py`.

@@ -60,10 +60,10 @@ public record Surroundings(
     return new Surroundings(self, layouts, settings, itsLoop, itsLink, random, level);
   }
 
-  /** For requests that go before a level's commit, to processes that are known to support it. */
+  /** For requests that go before a level is known to be committed, to processes that support it. */
   public Surroundings sendingAt(int coming) {
-    var fixed = new CommittedLevel();
-    fixed.follow(() -> coming);
-    return new Surroundings(self, layouts, settings, loop, link, random, fixed);
+    var raised = new CommittedLevel();
+    raised.follow(() -> Math.max(coming, level.get()));
+    return new Surroundings(self, layouts, settings, loop, link, random, raised);
   }
 }

@@ -16,7 +16,6 @@ import latchkey.consensus.PageCalls;
 import latchkey.consensus.Surroundings;
 import latchkey.feed.Fetched;
 import latchkey.feed.Knowledge;
-import latchkey.feed.Mirror;
 import latchkey.feed.PackedNotices;
 import latchkey.feed.Page;
 import latchkey.feed.View;
@@ -128,12 +127,13 @@ public final class DirectoryClient {
   }
 
   /**
-   * The next notices for this mirror.
+   * The next notices for one that knows the history up to this index and chain.
    *
    * @param atAnyCost whether they are wanted even if the deltas would come nearly as soon
    */
-  public CompletableFuture<Page.Ahead> lookAhead(String member, Mirror mirror, boolean atAnyCost) {
-    var request = new DirectoryRequest.LookAhead(mirror.known(), mirror.knownChain(), atAnyCost);
+  public CompletableFuture<Page.Ahead> lookAhead(
+      String member, long known, long chain, boolean atAnyCost) {
+    var request = new DirectoryRequest.LookAhead(known, chain, atAnyCost);
     if (!Feature.NOTICES_EVERYWHERE.isOnAt(level.get())) {
       return group
           .ask(member, request, Fetched.class, Lane.LIVE, NOTICES_TIMEOUT_MS)
@@ -150,6 +150,12 @@ public final class DirectoryClient {
     return group
         .ask(member, request, Fetched.class, Lane.NOTICES, NOTICES_TIMEOUT_MS)
         .thenApply(fetched -> (Page.Outlined) fetched.page());
+  }
+
+  /** How far this region's witness had come when it last asked the member. */
+  public CompletableFuture<Uptake> uptakeAt(String member) {
+    var request = new DirectoryRequest.FindUptake();
+    return group.ask(member, request, Uptake.class, Lane.LIVE, ANSWER_TIMEOUT_MS);
   }
 
   /**

@@ -179,6 +179,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
           DirectoryRequest.CheckReach _,
           DirectoryRequest.CommitMarks _,
           DirectoryRequest.Enlist _,
+          DirectoryRequest.FindUptake _,
           DirectoryRequest.ListCodeLocks _,
           DirectoryRequest.ListServers _,
           DirectoryRequest.Propose _,
@@ -211,6 +212,11 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
           completedFuture(PackedNotices.of(notices.after(after, chain, begun), state.level()));
       case DirectoryRequest.Outline(long after) ->
           completedFuture(new Fetched(notices.outlineAfter(after, state.level())));
+      case DirectoryRequest.FindUptake() ->
+          silentRegions
+              .uptakeOf(caller.region())
+              .map(CompletableFuture::completedFuture)
+              .orElseGet(() -> failedFuture(new Refused(Refusal.NO_STORE)));
       case DirectoryRequest.NoteShard note -> completedFuture(noteShard(note));
       case DirectoryRequest.AskAPeer() ->
           firstPeerToApply(0, 0, Refusal.NO_MAJORITY).thenCompose(this::onceAppliedHere);

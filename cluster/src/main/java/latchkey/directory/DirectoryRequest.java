@@ -153,4 +153,8 @@ sealed interface DirectoryRequest {
   /** Gives {@link latchkey.feed.Fetched}. See {@link latchkey.feed.Notices#outlineAfter}. */
   @Since(6)
   record Outline(long after) implements DirectoryRequest {}
+
+  /** Gives the last {@link Uptake} of the caller's region, or refuses if the member has none. */
+  @Since(6)
+  record FindUptake() implements DirectoryRequest {}
 }

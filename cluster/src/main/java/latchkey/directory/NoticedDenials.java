@@ -19,7 +19,8 @@ import latchkey.wire.Feature;
 
 /**
  * What a region enforces by notices alone, for a directory that has lost their deltas. Notices do
- * not tell all that a view would, so the directory never counts their index as heard.
+ * not tell all that a view would, so the directory never counts their index as heard. A device that
+ * an outline has put in doubt counts as moved, and so is locked.
  */
 public record NoticedDenials(Knowledge late) {
   /**
@@ -36,9 +37,15 @@ public record NoticedDenials(Knowledge late) {
 
   LateDenials unknownTo(Restore restore) {
     long since = restore.keptOf(late.index());
-    List<Notice> notices = late.outlook().after(Math.max(since, late.view().index())).notices();
+    long after = Math.max(since, late.view().index());
+    List<Notice> notices = late.outlook().after(after).notices();
     Estate before = late.view().estate();
-    List<String> moved = notices.stream().flatMap(it -> it.moved().stream()).distinct().toList();
+    List<String> moved =
+        Stream.concat(
+                notices.stream().flatMap(it -> it.moved().stream()),
+                late.outlook().devicesInDoubt(after, late.view()))
+            .distinct()
+            .toList();
     Stream<Prefix> boxes =
         Stream.concat(
             moved.stream()
@@ -66,18 +73,20 @@ public record NoticedDenials(Knowledge late) {
         true,
         List.of(),
         Optional.empty(),
-        isExact() ? Optional.of(exactly(notices, since)) : Optional.empty());
+        isExact() ? Optional.of(exactly(notices, after, since)) : Optional.empty());
   }
 
   private boolean isExact() {
     return Feature.EXACT_LATE_DENIALS.isOnAt(late.view().level());
   }
 
-  private LateDenials.Exact exactly(List<Notice> notices, long since) {
+  private LateDenials.Exact exactly(List<Notice> notices, long after, long since) {
     Stream<Subject> retired =
-        notices.stream()
-            .flatMap(it -> Mark.revokedBy(it.marks()).stream())
-            .map(Subject::owner)
+        Stream.concat(
+                notices.stream()
+                    .flatMap(it -> Mark.revokedBy(it.marks()).stream())
+                    .map(Subject::owner),
+                late.outlook().principalsInDoubt(after).map(Subject::principal))
             .distinct();
     return LateDenials.Exact.of(late.outlook().marks(), since, retired, late.estate());
   }

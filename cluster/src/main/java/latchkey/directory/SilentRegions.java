@@ -5,6 +5,7 @@ import static latchkey.feed.Page.CODEC;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import latchkey.consensus.Surroundings;
 import latchkey.feed.Chain;
@@ -38,6 +39,11 @@ public final class SilentRegions {
    * share the link with the heal.
    */
   private static final int MOST_BYTES = 32 << 10;
+
+  /** With less left, outlines are terse and rarer, or a steady stream of marks would use it up. */
+  private static final int RESERVE_BYTES = 24 << 10;
+
+  private static final long TERSE_PERIOD_MS = 750;
 
   /** A change that cannot even be outlined is owed once it is this old (P6). */
   private static final long DUE_MS = 1750;
@@ -76,6 +82,12 @@ public final class SilentRegions {
         addressee.sendAnOutline();
       }
     }
+  }
+
+  /** What the region's witness said in the last round that came here. */
+  Optional<Uptake> uptakeOf(String region) {
+    String member = layout.members(layout.witnessOf(region)).getFirst();
+    return Optional.ofNullable(addressees.get(member)).map(it -> it.uptake);
   }
 
   /** What a silent member is sent. Each is shorter than the one before, and tells less. */
@@ -156,7 +168,9 @@ public final class SilentRegions {
         }
       }
       if (form == Form.OUTLINES && sentTo < mirror.index()) {
-        Page.Outlined outline = notices.outlineAfter(sentTo, mirror.level());
+        boolean terse = bytesLeft < RESERVE_BYTES;
+        Page.Outlined outline = notices.outlineAfter(sentTo, mirror.level(), terse);
+        sendFromMs = terse ? loop.monotonicMs() + TERSE_PERIOD_MS : sendFromMs;
         if (!send(outline, outline.reach(), outline.reach())) {
           form = Form.THE_INDEX;
           sendFromMs = loop.monotonicMs() + DUE_MS;

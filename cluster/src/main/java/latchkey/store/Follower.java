@@ -47,9 +47,9 @@ public final class Follower {
       return false;
     }
 
-    /** Whether to keep a {@link Lookout} meanwhile. */
-    default boolean looksOut() {
-      return false;
+    /** After how long a silence of the witness to keep a {@link Lookout}. */
+    default long looksOutAfterMs() {
+      return NEVER;
     }
 
     /** These stand in the region. They come before any renewal that rests on them. */
@@ -74,6 +74,8 @@ public final class Follower {
   /** With more lease than this left, a follower can wait for the next round. */
   public static final long COMFORTABLE_LEASE_MS = 1000;
 
+  public static final long NEVER = Long.MAX_VALUE;
+
   private record Answered(Renewal renewal, long sentAtMs, List<LocalLock> locks) {}
 
   private static final long RETRY_MS = 50;
@@ -81,6 +83,9 @@ public final class Follower {
 
   /** Longer than the witness holds a poll. */
   private static final long SILENCE_MS = 700;
+
+  /** A process's first handshakes are slow. */
+  private static final long FIRST_SILENCE_MS = 4000;
 
   private static final long SILENT_PERIOD_MS = 250;
 
@@ -98,9 +103,9 @@ public final class Follower {
 
   private Loop.Timer silence = () -> {};
   private long sentAtMs;
+  private long answeredAtMs;
   private List<Page> sentPages = List.of();
   private boolean caughtUp;
-  private boolean wasConnected;
   private long entryMs;
   private List<LocalLock> locks = List.of();
   private long locksHeard = LocalLocks.NONE.fingerprint();
@@ -119,6 +124,8 @@ public final class Follower {
 
   /** Call it once, on the loop. */
   public void start() {
+    answeredAtMs = around.loop().monotonicMs();
+    awaitAReply(FIRST_SILENCE_MS);
     poll();
   }
 
@@ -153,7 +160,8 @@ public final class Follower {
                   && renewal.outlines().stream().allMatch(it -> it.reach() <= mirror.outlined())) {
                 keep(new Answered(renewal, sentAtMs, locks));
               }
-              wasConnected = !renewal.cut();
+              answeredAtMs = around.loop().monotonicMs();
+              lookout.witnessAnswered(renewal.cut());
               renewAsFarAsMet();
               owner.inTouch(sentAtMs, renewal.mayCatchUp());
               awaitAReply(SILENCE_MS);
@@ -197,14 +205,14 @@ public final class Follower {
                   if (owner.wantsToStayInTouch()) {
                     askTheMembers();
                   }
+                  long nowMs = around.loop().monotonicMs();
                   // A process that is late itself may only have yet to read the reply.
-                  if (owner.looksOut()
+                  if (nowMs - answeredAtMs >= owner.looksOutAfterMs()
                       && !download.isRunning()
-                      && around.loop().monotonicMs() - dueMs < SILENT_PERIOD_MS
-                      && Feature.NOTICES_EVERYWHERE.isOnAt(mirror.level())) {
-                    lookout.look(wasConnected);
+                      && nowMs - dueMs < SILENT_PERIOD_MS) {
+                    lookout.look();
                   }
-                  if (owner.wantsToStayInTouch() || owner.looksOut()) {
+                  if (owner.wantsToStayInTouch() || owner.looksOutAfterMs() != NEVER) {
                     awaitAReply(SILENT_PERIOD_MS);
                   }
                 });

@@ -77,7 +77,7 @@ final class LookAhead {
     offers.remove(member);
     askedAtMs.put(member, loop.monotonicMs());
     directory
-        .lookAhead(member, mirror, !mirror.noticed().isEmpty())
+        .lookAhead(member, known, mirror.knownChain(), !mirror.noticed().isEmpty())
         .thenCompose(this::commitIfNew)
         .whenComplete(
             (_, _) -> {

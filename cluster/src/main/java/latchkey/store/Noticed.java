@@ -1,5 +1,6 @@
 package latchkey.store;
 
+import java.util.List;
 import latchkey.feed.Page;
 
 /**
@@ -8,4 +9,4 @@ import latchkey.feed.Page;
  * @param markIndex that of the view
  * @param completeUntilMs the view has every change that was saved before this time, which may be 0
  */
-public record Noticed(long markIndex, long completeUntilMs, Page.Ahead ahead) {}
+public record Noticed(long markIndex, long completeUntilMs, List<Page> ahead) {}

@@ -127,7 +127,8 @@ final class StoreState implements StateMachine<StoreCommand> {
   Noticed noticed() {
     Knowledge known = knowledge();
     long untilMs = known.isWhole() ? confirmedAtMs : Math.min(confirmedAtMs, wholeAtMs);
-    return new Noticed(mirror.index(), Math.max(0, untilMs), known.ahead());
+    return new Noticed(
+        mirror.index(), Math.max(0, untilMs), known.outlook().pagesAfter(mirror.index()));
   }
 
   Lines lines() {

@@ -13,7 +13,7 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.Iterator;
-import java.util.Optional;
+import java.util.List;
 import java.util.function.Consumer;
 import latchkey.model.Digest;
 import latchkey.model.Keyring;
@@ -28,7 +28,7 @@ import latchkey.wire.Since;
 /**
  * A backup of one view, and the format of its file: a magic number, a feature level, a heading, an
  * empty sealed frame that tests the key, one sealed frame for each part of the view's {@link
- * Image}, one for any notices beyond the view, and the SHA-256 of all that.
+ * Image}, one for any notices and outlines beyond the view, and the SHA-256 of all that.
  *
  * <p>A frame opens only under its own heading and in its own place. The hash needs no key, so that
  * whoever stores the file can check it, and so that damage is not taken for a wrong key.
@@ -38,7 +38,7 @@ public final class Backup {
    * What anyone may read of a backup.
    *
    * @param timeMs it holds every change that was saved before this time
-   * @param noticed whether it also holds the notices of some later changes
+   * @param noticed whether it also holds the notices or outlines of some later changes
    */
   public record Heading(
       String cluster, long index, long timeMs, int parts, @Since(6) boolean noticed) {
@@ -48,7 +48,10 @@ public final class Backup {
   }
 
   /** A backup that has been opened. */
-  public record Contents(Heading heading, View view, Optional<Page.Ahead> ahead) {}
+  public record Contents(Heading heading, View view, List<Page> ahead) {}
+
+  @Since(6)
+  private record Later(List<Page> pages) {}
 
   private record Head(int level, Heading heading) {
     String context(int frame) {
@@ -57,14 +60,14 @@ public final class Backup {
   }
 
   private static final Codec<Heading> HEADINGS = Codec.of(Heading.class);
-  private static final Codec<Page.Ahead> AHEAD = Codec.of(Page.Ahead.class);
+  private static final Codec<Later> LATER = Codec.of(Later.class);
   private static final int MAGIC = 0x4c4b424b; // "LKBK"
   private static final int MAX_FRAME_BYTES = 32 << 20;
   private static final int KEY_TEST = -1;
   private static final String DAMAGED = "it is damaged";
 
   private final Image image;
-  private final Page.Ahead ahead;
+  private final Outlook outlook;
   private final Head head;
   private final Keyring keyring;
 
@@ -78,7 +81,7 @@ public final class Backup {
     this.keyring = keyring;
     View view = known.view();
     image = new Image(view);
-    ahead = known.ahead();
+    outlook = known.outlook();
     boolean noticed = !known.isWhole() && Feature.NOTICES_EVERYWHERE.isOnAt(view.level());
     head =
         new Head(
@@ -96,7 +99,8 @@ public final class Backup {
   /** The file is its pieces in order, and then their hash. */
   public byte[] piece(int number) {
     if (number > image.partCount()) {
-      return sealed(number - 1, AHEAD.encode(ahead, head.level()));
+      var later = new Later(outlook.pagesAfter(heading().index()));
+      return sealed(number - 1, LATER.encode(later, head.level()));
     }
     if (number > 0) {
       return sealed(number - 1, image.part(number - 1).bytes());
@@ -146,7 +150,7 @@ public final class Backup {
           "none of this cluster's sealing keys opens it. Its key has been dropped, or its heading was altered");
     }
     var parts = new ArrayList<Page.Part>();
-    Optional<Page.Ahead> ahead = Optional.empty();
+    List<Page> ahead = List.of();
     for (int frame = 0; frame < heading.frames(); frame++) {
       byte[] bytes =
           keyring
@@ -155,7 +159,7 @@ public final class Backup {
       if (frame < heading.parts()) {
         parts.add(new Page.Part(heading.index(), frame, heading.parts(), bytes));
       } else {
-        ahead = Optional.of(AHEAD.decode(bytes, head.level()));
+        ahead = LATER.decode(bytes, head.level()).pages();
       }
     }
     return new Contents(heading, Image.assemble(parts), ahead);

@@ -27,11 +27,6 @@ public record Knowledge(LocalLocks localLocks, Outlook outlook, View view) {
     return Math.max(outlook.reach(), view.index());
   }
 
-  /** The notices of the deltas that the view lacks. */
-  public Page.Ahead ahead() {
-    return outlook.after(view.index());
-  }
-
   /** The estate that gives rights. */
   public Estate estate() {
     return outlook.estateOver(view);

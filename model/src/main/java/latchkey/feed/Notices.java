@@ -37,7 +37,8 @@ public final class Notices {
    * A notice, with the chain and the bytes saved up to the view before it.
    *
    * @param notice null if it is too long
-   * @param losses its {@link Outline#lossesOf}, or null if it has only marks
+   * @param losses its {@link Outline#lossesOf}, or null if it has only marks, or its level no
+   *     outlines
    */
   private record Kept(long chain, long saved, byte @Nullable [] notice, byte @Nullable [] losses) {
     int bytes() {
@@ -95,6 +96,11 @@ public final class Notices {
 
   /** The outline of the next deltas after this index. It reaches no further if they have none. */
   public Page.Outlined outlineAfter(long index, int level) {
+    return outlineAfter(index, level, false);
+  }
+
+  /** The same. A terse one names no sign-in or token, but only their owners. */
+  public Page.Outlined outlineAfter(long index, int level, boolean terse) {
     var draft = new OutlineDraft();
     int wholeBytes = 0;
     long reach = index;
@@ -110,7 +116,7 @@ public final class Notices {
         draft.add(Outline.wholeOf(CODEC.decode(notice)));
       }
     }
-    return Page.Outlined.of(index, reach, draft.done(), level);
+    return Page.Outlined.of(index, reach, draft.done(terse), level);
   }
 
   void stepped(View before, View after, List<Mark> marks, byte[] delta) {
@@ -126,7 +132,7 @@ public final class Notices {
     byte[] bytes =
         notice.names() > MOST_NAMES ? null : notice.isEmpty() ? new byte[0] : CODEC.encode(notice);
     byte[] losses =
-        notice.names() == 0
+        notice.names() == 0 || !Feature.NOTICES_EVERYWHERE.isOnAt(before.level())
             ? null
             : Outline.CODEC.encode(Outline.lossesOf(notice, before.estate()));
     var entry = new Kept(before.chain(), saved, bytes, losses);

@@ -19,6 +19,7 @@ import latchkey.model.Grant;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
 import latchkey.wire.Codec;
+import latchkey.wire.Since;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,11 +27,15 @@ import org.jspecify.annotations.Nullable;
  * may be left out, and what would be long is replaced by doubts. So whoever enforces the notices,
  * and refuses what is in doubt, permits nothing that the deltas forbid.
  */
+@Since(6)
 record Outline(List<Notice> notices, List<Doubt> doubts) {
   static final Codec<Outline> CODEC = Codec.of(Outline.class);
 
   /** More devices of one change are told by the groups that they leave, or by their names. */
   private static final int MOST_REGROUPED = 100;
+
+  /** A change's gifts of one kind are kept up to this many, since one may replace what is lost. */
+  private static final int MOST_GIFTS = 100;
 
   /** More devices of one change and one region are told by that region. */
   private static final int MOST_NAMES = 2000;
@@ -50,13 +55,17 @@ record Outline(List<Notice> notices, List<Doubt> doubts) {
         List.of());
   }
 
-  /** Only what this notice takes from that estate. */
+  /** What this notice takes from that estate, and the few gifts that may make up for it. */
   static Outline lossesOf(Notice notice, Estate before) {
     Set<Doubt> doubts = new LinkedHashSet<>();
     Function<String, @Nullable Device> named = before.devices()::get;
     List<Notice.Groups> leaving = only(notice.regrouped(), it -> !left(it, before).isEmpty());
     List<Notice.Groups> rekeyed = only(notice.regrouped(), it -> !it.sealedSecrets().isEmpty());
     Set<Notice.Groups> regrouped = new LinkedHashSet<>();
+    List<Notice.Groups> joining = only(notice.regrouped(), it -> left(it, before).isEmpty());
+    if (joining.size() <= MOST_GIFTS) {
+      regrouped.addAll(joining);
+    }
     if (leaving.size() <= MOST_REGROUPED) {
       regrouped.addAll(leaving);
     } else {
@@ -103,15 +112,25 @@ record Outline(List<Notice> notices, List<Doubt> doubts) {
 
   /** A record that the change edits twice keeps both edits, since the second may undo the first. */
   private static List<Edit> withoutGifts(List<Edit> rules, Estate before) {
+    boolean keepsGrants =
+        only(rules, Edit.PutGrant.class::isInstance).size() <= MOST_GIFTS
+            || rules.stream().anyMatch(Edit.RemoveGrant.class::isInstance);
+    Predicate<Principal> isNew = it -> before.accounts().get(it.name()) == null;
+    boolean keepsGains =
+        only(rules, it -> it instanceof Edit.PutPrincipal(Principal who) && !isNew.test(who)).size()
+            <= MOST_GIFTS;
     var kept = new ArrayList<Edit>();
     Set<String> edited = new LinkedHashSet<>();
     for (Edit edit : rules) {
       boolean isAGift =
           switch (edit) {
             case Edit.PutEnrolment _ -> true;
-            case Edit.PutGrant(Grant grant) -> !before.policy().grants().containsKey(grant.name());
+            case Edit.PutGrant(Grant grant) ->
+                !keepsGrants && !before.policy().grants().containsKey(grant.name());
             case Edit.PutPrincipal(Principal principal) ->
-                !edited.contains(principal.name()) && onlyGains(principal, before);
+                !edited.contains(principal.name())
+                    && (isNew.test(principal) || !keepsGains)
+                    && onlyGains(principal, before);
             default -> false;
           };
       if (!isAGift) {

@@ -48,13 +48,14 @@ final class OutlineDraft {
         || marksRead >= MOST_MARKS_READ;
   }
 
-  Outline done() {
+  /** With {@code terse}, the owner of every marked credential is put in doubt. */
+  Outline done(boolean terse) {
     Set<String> doubted = new HashSet<>();
     int credentials = 0;
     for (var owner :
         credentialsByOwner.entrySet().stream().sorted(comparingInt(Map.Entry::getValue)).toList()) {
       credentials += owner.getValue();
-      if (credentials > MOST_CREDENTIALS) {
+      if (terse || credentials > MOST_CREDENTIALS) {
         doubted.add(owner.getKey());
         doubts.add(new Doubt(Doubt.Kind.PRINCIPAL, owner.getKey()));
       }

@@ -39,6 +39,11 @@ public final class Outlook {
   /** Null unless some of it is from outlines. */
   private final @Nullable Doubts doubts;
 
+  /** The part that is from notices, and the outlines that lie over it. */
+  private final Outlook noticed;
+
+  private final List<Page.Outlined> outlines;
+
   private Outlook() {
     all = new Page.Ahead(0, 0, Chain.UNKNOWN, List.of());
     marks = Marks.NONE;
@@ -48,11 +53,13 @@ public final class Outlook {
     takenAt = Table.empty();
     overlays = new Overlays();
     doubts = null;
+    noticed = this;
+    outlines = List.of();
   }
 
   /** Adds what the page says beyond the index up to which the mirror knows the history. */
   Outlook with(Page.Ahead page, long known) {
-    return new Outlook(this, page, known, null);
+    return new Outlook(this, page, known, null, List.of());
   }
 
   /** The same for an outline, which no notice may follow. */
@@ -62,11 +69,19 @@ public final class Outlook {
         this,
         new Page.Ahead(page.after(), page.reach(), Chain.UNKNOWN, outline.notices()),
         known,
-        requireNonNullElse(doubts, Doubts.NONE).with(outline.doubts(), page.reach()));
+        requireNonNullElse(doubts, Doubts.NONE).with(outline.doubts(), page.reach()),
+        Stream.concat(outlines.stream(), Stream.of(page)).toList());
   }
 
-  private Outlook(Outlook old, Page.Ahead page, long known, @Nullable Doubts doubts) {
+  private Outlook(
+      Outlook old,
+      Page.Ahead page,
+      long known,
+      @Nullable Doubts doubts,
+      List<Page.Outlined> outlines) {
     this.doubts = doubts;
+    this.outlines = outlines;
+    noticed = outlines.isEmpty() ? this : old.noticed;
     var notices = new ArrayList<>(old.all.notices());
     Marks more = old.marks;
     var byPrincipal = old.principals.edit();
@@ -127,6 +142,28 @@ public final class Outlook {
         || (doubts != null
             && doubts.areAnyOnDevices()
             && doubts.hitDevice(device, estateOver(view), view.index()));
+  }
+
+  /** The principals that changes after this index have put in doubt. */
+  public Stream<String> principalsInDoubt(long index) {
+    return outlinesAfter(index)
+        .flatMap(it -> it.outline().doubts().stream())
+        .filter(it -> it.kind() == Doubt.Kind.PRINCIPAL)
+        .map(Doubt::name);
+  }
+
+  /** The same for the view's devices. */
+  public Stream<String> devicesInDoubt(long index, View view) {
+    Doubts all = doubts;
+    if (all == null || !all.areAnyOnDevices()) {
+      return Stream.empty();
+    }
+    Estate estate = estateOver(view);
+    return estate
+        .devices()
+        .values()
+        .map(Device::name)
+        .filter(it -> all.hitDevice(it, estate, index));
   }
 
   /** Only those that came ahead. A credential is dead if these or the view's say so. */
@@ -207,6 +244,20 @@ public final class Outlook {
   public Page.Ahead after(long index) {
     List<Notice> later = all.notices().stream().filter(it -> it.index() > index).toList();
     return new Page.Ahead(Math.max(index, all.after()), reach(), chain(), later);
+  }
+
+  /**
+   * What gives a mirror at this index all of it. An outline stays one, so that it keeps its doubts,
+   * and gives way to notices that come from elsewhere.
+   */
+  public List<Page> pagesAfter(long index) {
+    Stream<Page> notices =
+        noticed.reach() > index ? Stream.of(noticed.after(index)) : Stream.empty();
+    return Stream.concat(notices, outlinesAfter(index)).toList();
+  }
+
+  private Stream<Page.Outlined> outlinesAfter(long index) {
+    return outlines.stream().filter(it -> it.reach() > index);
   }
 
   /** The index of the last delta that it tells of, or 0. */

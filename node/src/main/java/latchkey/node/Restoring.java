@@ -118,7 +118,7 @@ public final class Restoring implements AutoCloseable {
         throw new IOException(file + " cannot be restored: " + e.getMessage(), e);
       }
       take("backup " + file, backup.view());
-      backup.ahead().ifPresent(mirror::accept);
+      backup.ahead().forEach(mirror::accept);
       backupView = backup.view();
       backupTimeMs = backup.heading().timeMs();
       completeUntilMs = backupTimeMs;

@@ -148,7 +148,7 @@ public record Survivors(Surroundings around) {
         .noticesOf(member)
         .thenApply(
             noticed -> {
-              mirror.accept(noticed.ahead());
+              noticed.ahead().forEach(mirror::accept);
               return noticed.markIndex() > mirror.index() ? 0 : noticed.completeUntilMs();
             });
   }

@@ -379,7 +379,10 @@ public final class Broker {
 
   private final class Leaseholder implements Follower.Owner {
     /** In a crowd. Hundreds of handshakes would add to the stall that has silenced the witness. */
-    private static final int LOOKOUTS_ONE_IN = 8;
+    private static final int LOOKOUT_TURNS = 8;
+
+    private static final long LONGEST_STALL_MS = 4000;
+    private static final long LOOKOUT_TURN_MS = 2000;
 
     private final Wellness wellness;
     private final LocalLockSaver saver = new LocalLockSaver(core);
@@ -411,8 +414,13 @@ public final class Broker {
     }
 
     @Override
-    public boolean looksOut() {
-      return !core.oneOfACrowd || core.around.self().id().hashCode() % LOOKOUTS_ONE_IN == 0;
+    public long looksOutAfterMs() {
+      int turn = Math.floorMod(core.around.self().id().hashCode(), LOOKOUT_TURNS);
+      if (!core.oneOfACrowd || turn == 0) {
+        return 0;
+      }
+      // A crowd that is starting can keep its witness from answering for much longer.
+      return core.lease.wasEverGiven() ? LONGEST_STALL_MS + turn * LOOKOUT_TURN_MS : Follower.NEVER;
     }
 
     @Override

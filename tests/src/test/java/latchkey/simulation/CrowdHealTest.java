@@ -17,9 +17,13 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import latchkey.feed.View;
 import latchkey.model.Device;
+import latchkey.model.Fingerprints;
 import latchkey.model.Platform;
 import latchkey.model.Standing;
 import latchkey.model.Subject;
@@ -28,6 +32,7 @@ import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +41,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CrowdHealTest {
   private static final String COMMAND = "show version";
   private static final int MARKS = 60;
+
+  /** What each of 38 servers took on four busy CPUs. */
+  private static final long MARKS_PER_SECOND = 1500;
 
   private World world;
   private Client west;
@@ -123,6 +131,58 @@ class CrowdHealTest {
         Stream.generate(() -> east.server().mintOrShed(signedIn, ROUTER)).limit(10).toList();
 
     assertThat(mints).allSatisfy(it -> assertThat(it.awaitYes()).isEqualTo("ok"));
+  }
+
+  @KnownIssue
+  @Test
+  void aBatchOfMarksCostsAServerOnABusyMachineNoLease() {
+    begin(1);
+    makeMarksTakeTime();
+
+    LateRegionTest.flood(world, DEPLOY, 0);
+
+    assertKeepsItsLease();
+  }
+
+  @KnownIssue
+  @Test
+  void norDoesAHealsFlood() {
+    begin(1);
+    world.cutOff(WEST);
+    IntStream.range(0, 4).forEach(number -> LateRegionTest.flood(world, DEPLOY, number));
+    world.runFor(ofSeconds(25));
+    makeMarksTakeTime();
+
+    world.heal();
+
+    assertKeepsItsLease();
+  }
+
+  /** Work takes no simulated time, so the server stands still after each step that adds marks. */
+  private void makeMarksTakeTime() {
+    var seen = new AtomicReference<>(server.view());
+    server.afterEachStep(
+        it -> {
+          View before = seen.getAndSet(it.view());
+          long added =
+              before.index() == it.view().index() ? 0 : marksIn(it.view()) - marksIn(before);
+          long busyMs = 1000 * added / MARKS_PER_SECOND;
+          if (busyMs > 0) {
+            it.process().pause();
+            world.scheduler().after(busyMs, it.process()::resume);
+          }
+        });
+  }
+
+  private static long marksIn(View view) {
+    return view.marks().credentials().buckets().stream().mapToLong(Fingerprints.Bucket::size).sum();
+  }
+
+  private void assertKeepsItsLease() {
+    for (int tries = 0; tries < 150; tries++) {
+      assertThat(server.status().standing()).isIn(Standing.CURRENT, Standing.CUT);
+      world.runFor(ofMillis(100));
+    }
   }
 
   /** Gives how long after the heal the server had the marks. */

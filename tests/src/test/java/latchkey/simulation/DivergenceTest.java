@@ -18,6 +18,8 @@ import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
 
 /** After a false word for a restored disk, the centre has changes that the directory has lost. */
 class DivergenceTest {
@@ -103,13 +105,31 @@ class DivergenceTest {
 
   @InWorlds
   void norAnEditOfPolicy(long seed) {
-    var world = World.threeRegions(seed);
+    assertNoImageBringsAGrantBack(World.threeRegions(seed), () -> {});
+  }
+
+  /** A member that starts from a snapshot has forgotten the chains of the indexes before it. */
+  @KnownIssue
+  @Test
+  void evenIfItsSourceHasRestarted() {
+    var world = World.threeRegions(1);
+
+    assertNoImageBringsAGrantBack(
+        world,
+        () -> {
+          world.witness(CENTRAL).forEach(Member::restart);
+          world.runFor(ofSeconds(10));
+        });
+  }
+
+  private static void assertNoImageBringsAGrantBack(World world, Runnable beforeTheHeal) {
     RestoresTest.restoreWestBesideALaggingEast(
         world, () -> ImagesTest.outrunTheDeltas(world, CENTRAL));
     vouchForTheWest(world, Member::kill);
     world.region(EAST).apply(new Edit.RemoveGrant(Population.GRANT.name()));
     world.runFor(ofSeconds(2));
     world.directory().forEach(Member::kill);
+    beforeTheHeal.run();
 
     world.heal();
     world.runFor(ofSeconds(15));

@@ -2,6 +2,8 @@ package latchkey.simulation;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.DEVICE_LOCKED;
+import static latchkey.simulation.world.Outcome.MINTED;
 import static latchkey.simulation.world.Outcome.NO_LEASE;
 import static latchkey.simulation.world.Outcome.NO_STORE;
 import static latchkey.simulation.world.Outcome.PERMITTED;
@@ -22,11 +24,17 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import latchkey.directory.LockOrigins;
+import latchkey.directory.NoticedDenials;
+import latchkey.feed.Backup;
+import latchkey.feed.Mirror;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Grant;
+import latchkey.model.LocalLocks;
 import latchkey.model.Mark;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
@@ -36,10 +44,14 @@ import latchkey.model.Target;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Desk;
 import latchkey.simulation.world.Member;
+import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Recovery;
+import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -151,6 +163,24 @@ class LateRegionTest {
     cutBehind(delay, () -> regroup("site-b", SWITCH));
 
     assertThat(regrouped.run(COMMAND)).isEqualTo(NO_STORE);
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  @Test
+  void aSteadyStreamOfOneJobsMarksStopsNobodyElseAfterAStall() {
+    var random = new SplittableRandom(1);
+    Supplier<Subject> signIn =
+        () -> new Subject(Subject.Kind.SIGN_IN, MONITOR, "", random.nextLong());
+
+    cutBehind(
+        Delay.A_STALL,
+        () -> {
+          for (int batch = 0; batch < 100; batch++) {
+            mark(world, "batch-" + batch, Stream.generate(signIn).limit(90));
+            world.runFor(ofMillis(250));
+          }
+        });
+
     assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
   }
 
@@ -276,8 +306,97 @@ class LateRegionTest {
     cutBehind(delay, () -> floodOfStrangers(world));
 
     assertThat(good.run(COMMAND)).isEqualTo(NO_LEASE);
+    world.leaderOf(world.witness(WEST)).restart();
+    world.runFor(ofSeconds(15));
+    assertThat(good.run(COMMAND)).isEqualTo(NO_LEASE);
     mendEverything();
     assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(15));
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  @Test
+  void aRestoreLocksTheDevicesThatABackupHasInDoubt() {
+    cutWithTheSwitchInDoubt();
+
+    Backup.Contents backup = new Recovery(west.server()).backUp();
+    var mirror = new Mirror();
+    mirror.jumpTo(backup.view());
+    backup.ahead().forEach(mirror::accept);
+
+    assertThat(
+            new NoticedDenials(mirror.knowledge(LocalLocks.NONE))
+                .addTo(mirror, mirror.index(), new LockOrigins()))
+        .contains("lock device:" + SWITCH.name())
+        .doesNotContain("lock device:" + ROUTER.name());
+  }
+
+  @Test
+  void soDoesAWitnessThatMeetsARestoredDirectory() {
+    Backup.Contents backup = cutWithTheSwitchInDoubt();
+    world.directory().forEach(Member::wipe);
+    WEST.others().forEach(this::loseTheWitnessOf);
+    world.network().loseWhatWaits();
+    world.heal();
+    world.runFor(ofSeconds(30));
+
+    new Recovery(west.server()).restoreAlone(backup, world.directory());
+    LostDirectoryTest.awaitNewEra(world, backup, List.of(WEST));
+
+    assertThat(west.tryMint(west.signIn(BACKUP), SWITCH)).isEqualTo(DEVICE_LOCKED);
+    assertThat(west.tryMint(west.signIn(BACKUP), ROUTER)).isEqualTo(MINTED);
+  }
+
+  @KnownIssue
+  @Test
+  void aFloodsOwnerKeepsItsGoodShells() {
+    Shell shell = west.logIn(MONITOR, ROUTER);
+
+    cutBehind(Delay.A_STALL, () -> flood(world, MONITOR, 0));
+
+    assertThat(shell.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  @KnownIssue
+  @Test
+  void aStallThroughMarksOnThousandsOfPrincipalsStopsNobodyElse() {
+    cutBehind(Delay.A_STALL, () -> floodOfStrangers(world));
+
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  @KnownIssue
+  @Test
+  void aDeviceThatGotAnotherPlatformInAStallTakesLogins() {
+    Device replaced = Population.device(ROUTER.name(), ROUTER.prefix(), WEST, Platform.EOS);
+
+    cutBehind(
+        Delay.A_STALL,
+        () -> {
+          ImagesTest.saveABulkyEdit(world, EAST, 0);
+          east.apply(new Edit.PutDevice(replaced));
+        });
+
+    assertThat(west.tryMint(west.signIn(BACKUP), replaced)).isEqualTo(MINTED);
+  }
+
+  /** Gives a backup from before the change. */
+  private Backup.Contents cutWithTheSwitchInDoubt() {
+    regroup("site-a", SWITCH);
+    east.apply(new Edit.PutGrant(new Grant("a", List.of("*"), List.of("site-a"), GRANT.role())));
+    world.runFor(ofSeconds(5));
+    Backup.Contents earlier = new Recovery(west.server()).backUp();
+    cutBehind(Delay.A_STALL, () -> regroup("site-b", SWITCH));
+    return earlier;
+  }
+
+  private void loseTheWitnessOf(Region region) {
+    List<Member> witness = world.witness(region);
+    world.servers(region).forEach(Node::kill);
+    witness.forEach(Member::wipe);
+    witness.getFirst().startWithOverride();
+    witness.stream().skip(1).forEach(Member::start);
   }
 
   private static void mark(World world, String id, Stream<Subject> subjects) {

@@ -14,6 +14,7 @@ import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import latchkey.model.Standing;
@@ -22,6 +23,8 @@ import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -157,8 +160,101 @@ class LeaseEndsTest {
     assertOnlyTheGoodShellRuns(good);
   }
 
-  private void revokeAndCut() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orIfAServerHasNotHeardThatItsRegionIsConnected(boolean wasCut) {
+    logIn(1);
+    Shell good = world.region(WEST).logIn(MONITOR, ROUTER);
+    world.runFor(world.settings().snapshotInterval().multipliedBy(2));
+    if (wasCut) {
+      cutOff();
+    }
+    world.nodes(WEST).stream().filter(Member.class::isInstance).forEach(Node::kill);
+    if (wasCut) {
+      world.heal();
+    } else {
+      world.servers(WEST).forEach(Node::restart);
+    }
     world.runFor(ofSeconds(6));
+    IntStream.range(0, 8).forEach(flood -> LateRegionTest.flood(world, DEPLOY, flood));
+
+    revokeAndCut();
+    world.witness(WEST).forEach(Node::start);
+
+    assertOnlyTheGoodShellRuns(good);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8})
+  void orIfItStartsWithNoSnapshot(int floodsAhead) {
+    logIn(1);
+    Shell good = world.region(WEST).logIn(MONITOR, ROUTER);
+    LateRegionTest.flood(world, MONITOR, 100);
+    world.runFor(ofSeconds(3));
+    world.nodes(WEST).forEach(Node::kill);
+    world.servers(WEST).forEach(it -> it.snapshots().files.clear());
+    world.servers(WEST).forEach(Node::start);
+    IntStream.range(0, floodsAhead).forEach(flood -> LateRegionTest.flood(world, DEPLOY, flood));
+
+    revokeAndCut();
+    world.servers(WEST).forEach(Node::restart);
+    world.witness(WEST).forEach(Node::start);
+
+    assertOnlyTheGoodShellRuns(good);
+  }
+
+  @Test
+  void aCrowdWhoseFirstLookoutsAreDownHasOthers() {
+    Shell good = loseTheMembersOfACrowd();
+    world.runFor(ofSeconds(12));
+
+    revokeAndCut();
+    world.witness(WEST).forEach(Node::start);
+
+    assertOnlyTheGoodShellRuns(good);
+  }
+
+  @KnownIssue
+  @Test
+  void evenIfTheCutComesAtOnce() {
+    loseTheMembersOfACrowd();
+
+    revokeAndCutIn(ofSeconds(0));
+    world.witness(WEST).forEach(Node::start);
+    world.runFor(ofSeconds(10));
+
+    assertThat(shell.run(COMMAND)).isNotEqualTo(PERMITTED);
+  }
+
+  @KnownIssue
+  @Test
+  void aServerFetchesForItsWitnessFromItsStart() {
+    logIn(1);
+    world.nodes(WEST).forEach(Node::kill);
+    server.start();
+
+    revokeAndCutIn(ofSeconds(0));
+    world.witness(WEST).forEach(Node::start);
+    world.runFor(ofSeconds(10));
+
+    assertThat(shell.run(COMMAND)).isNotEqualTo(PERMITTED);
+  }
+
+  /** Neither of the two servers has the first turn. Gives a good shell. */
+  private Shell loseTheMembersOfACrowd() {
+    logIn(1);
+    Shell good = world.region(WEST).logIn(MONITOR, ROUTER);
+    world.servers(WEST).forEach(it -> it.broker().joinACrowd());
+    world.nodes(WEST).stream().filter(Member.class::isInstance).forEach(Node::kill);
+    return good;
+  }
+
+  private void revokeAndCut() {
+    revokeAndCutIn(ofSeconds(6));
+  }
+
+  private void revokeAndCutIn(Duration time) {
+    world.runFor(time);
     assertThat(world.region(EAST).revoke(shell)).isEqualTo(SAVED);
     world.runFor(ofSeconds(2));
     world.cutOff(WEST);

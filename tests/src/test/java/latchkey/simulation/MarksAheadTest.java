@@ -214,7 +214,7 @@ class MarksAheadTest {
     assertStillBehind();
     var mirror = new Mirror();
     mirror.jumpTo(backup.view());
-    backup.ahead().ifPresent(mirror::accept);
+    backup.ahead().forEach(mirror::accept);
 
     assertThat(backup.heading().timeMs()).isBetween(cutAtMs - 2000, cutAtMs + 500);
     assertThat(

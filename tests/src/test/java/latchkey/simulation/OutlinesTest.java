@@ -10,6 +10,8 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import latchkey.directory.LockOrigins;
+import latchkey.directory.NoticedDenials;
 import latchkey.feed.Delta;
 import latchkey.feed.Knowledge;
 import latchkey.feed.Mirror;
@@ -98,6 +100,20 @@ class OutlinesTest {
   }
 
   @Test
+  void aGrantThatIsRenamedInAnImportStillGivesItsRole() {
+    Grant old = Population.GRANT;
+    var renamed = new Grant("renamed", old.principalGroups(), old.deviceGroups(), old.role());
+    behind.jumpTo(directory.view());
+
+    edit(
+        Stream.concat(
+            IntStream.range(PEOPLE, 1000).mapToObj(this::person),
+            Stream.of(new Edit.RemoveGrant(old.name()), new Edit.PutGrant(renamed))));
+
+    assertThat(outlined().estate().policy().grants()).containsOnlyKeys("renamed");
+  }
+
+  @Test
   void aChangeTooLargeForANoticeHasOneToo() {
     List<Device> fleet = IntStream.range(0, 100_001).mapToObj(n -> device(n, EAST)).toList();
     edit(fleet.stream().map(Edit.PutDevice::new));
@@ -108,6 +124,40 @@ class OutlinesTest {
     assertThat(notices.after(behind.known(), behind.knownChain(), true).notices()).isEmpty();
     assertThat(outlined().doubts(Population.BACKUP, "device-7")).isTrue();
     assertThat(outlined().doubts(Population.BACKUP, Population.ROUTER.name())).isFalse();
+  }
+
+  @Test
+  void aRestoreRetiresThePlainNamesOfThePrincipalsInDoubt() {
+    behind.jumpTo(directory.view());
+    revokeSignIns(4000);
+
+    Mirror restored = copyOf(outlined());
+
+    assertThat(
+            new NoticedDenials(restored.knowledge(LocalLocks.NONE))
+                .addTo(restored, restored.index(), new LockOrigins()))
+        .hasSize(10)
+        .contains("retire the plain names of principal:person-0");
+  }
+
+  @Test
+  void oneWitnessesOutlineGivesWayToAnothersNoticesInARestore() {
+    behind.jumpTo(directory.view());
+    revokeSignIns(4000);
+    Mirror restored = copyOf(outlined());
+
+    restored.accept(notices.after(behind.known(), behind.knownChain(), true));
+
+    assertThat(restored.outlook().marks().against(revoked.getLast())).isNotNull();
+    assertThat(restored.outlook().principalsInDoubt(restored.index())).isEmpty();
+  }
+
+  /** As a backup or a witness gives it to a restore. */
+  private static Mirror copyOf(Knowledge known) {
+    var copy = new Mirror();
+    copy.jumpTo(known.view());
+    known.outlook().pagesAfter(copy.index()).forEach(copy::accept);
+    return copy;
   }
 
   private Knowledge outlined() {

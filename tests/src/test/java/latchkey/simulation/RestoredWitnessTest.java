@@ -20,6 +20,8 @@ import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
 
 /**
  * All of a region's store disks go back to a backup inside a cut, while its directory member is
@@ -89,6 +91,23 @@ class RestoredWitnessTest {
    */
   @InWorlds
   void withNoTraceOfTheMarkItIsEnforcedFromTheHeal(long seed) {
+    loseEveryTraceOfAMark(seed);
+    assertThat(shell.run(COMMAND)).isEqualTo(PERMITTED);
+
+    world.heal();
+    world.runFor(ofSeconds(10));
+    assertThat(shell.run(COMMAND)).isEqualTo(REVOKED);
+  }
+
+  @KnownIssue
+  @Test
+  void orEvenBeforeIt() {
+    loseEveryTraceOfAMark(1);
+
+    assertThat(shell.run(COMMAND)).isNotEqualTo(PERMITTED);
+  }
+
+  private void loseEveryTraceOfAMark(long seed) {
     logInAndBackUp(seed);
     revokeAndCut();
     other.kill();
@@ -97,11 +116,6 @@ class RestoredWitnessTest {
     restore();
     other.start();
     world.runFor(ofSeconds(15));
-    assertThat(shell.run(COMMAND)).isEqualTo(PERMITTED);
-
-    world.heal();
-    world.runFor(ofSeconds(10));
-    assertThat(shell.run(COMMAND)).isEqualTo(REVOKED);
   }
 
   private void logInAndBackUp(long seed) {

@@ -41,7 +41,7 @@ public record Recovery(Server server) {
   public List<Survivors.Testimony> restore(Backup.Contents backup, List<Member> members) {
     var mirror = new Mirror();
     mirror.jumpTo(backup.view());
-    backup.ahead().ifPresent(mirror::accept);
+    backup.ahead().forEach(mirror::accept);
     var survivors = new Survivors(server.around());
     var heard = server.ask(_ -> survivors.catchUp(mirror), _ -> Outcome.DONE).awaitYes();
     startOn(mirror, backup, members);
@@ -52,7 +52,7 @@ public record Recovery(Server server) {
   public void restoreAlone(Backup.Contents backup, List<Member> members) {
     var mirror = new Mirror();
     mirror.jumpTo(backup.view());
-    backup.ahead().ifPresent(mirror::accept);
+    backup.ahead().forEach(mirror::accept);
     startOn(mirror, backup, members);
   }
 
