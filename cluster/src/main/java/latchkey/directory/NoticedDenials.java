@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import latchkey.directory.Restore.Known;
 import latchkey.feed.Eras;
@@ -60,15 +61,19 @@ public record NoticedDenials(Knowledge late) {
             .map(before::deviceAt)
             .filter(Objects::nonNull)
             .map(Device::name);
-    List<Known> accounts = changed(restore.accounts(), Known::account);
+    var touched = new TouchedRecords(notices, late.estate());
+    // Of a device that was added after the view, a notice says only that it may have lost
+    // something.
+    Stream<String> unseen = touched.regrouped().filter(it -> before.devices().get(it) == null);
+    List<Known> accounts = changed(restore.accounts(), Known::account, touched::hasAccount);
     return new LateDenials(
         late.index(),
         Restore.lastingMarks(late.outlook().marks(), since).toList(),
         accounts,
         accounts.stream().filter(it -> it.hash().isEmpty()).map(Known::name).toList(),
-        Stream.concat(moved.stream(), networks).distinct().toList(),
-        changed(restore.grants(), Known::grant),
-        edited(restore),
+        Stream.of(moved.stream(), networks, unseen).flatMap(it -> it).distinct().toList(),
+        changed(restore.grants(), Known::grant, touched::hasGrant),
+        edited(restore, touched),
         boxes.distinct().toList(),
         true,
         List.of(),
@@ -91,22 +96,32 @@ public record NoticedDenials(Knowledge late) {
     return LateDenials.Exact.of(late.outlook().marks(), since, retired, late.estate());
   }
 
-  /** The restored records that the notices change, and not to what was restored. */
-  private List<Known> changed(List<Known> restored, BiFunction<String, Estate, Known> in) {
+  /**
+   * The restored records that the notices change, and not to what was restored. That may be newer
+   * than the view, so one counts even if the notices put it back as the view has it.
+   */
+  private List<Known> changed(
+      List<Known> restored, BiFunction<String, Estate, Known> in, Predicate<String> isTouched) {
     return restored.stream()
         .flatMap(
             known ->
                 Stream.of(in.apply(known.name(), late.estate()))
                     .filter(it -> !it.equals(known))
-                    .filter(it -> !it.equals(in.apply(known.name(), late.view().estate()))))
+                    .filter(
+                        it ->
+                            isTouched.test(known.name())
+                                || !it.equals(in.apply(known.name(), late.view().estate()))))
         .toList();
   }
 
-  private List<DevicePrints.Print> edited(Restore restore) {
+  private List<DevicePrints.Print> edited(Restore restore, TouchedRecords touched) {
     var before = new DevicePrints(late.view());
     return restore.devices().stream()
         .flatMap(new DevicePrints(late.estate(), isExact())::notAmong)
-        .filter(print -> !before.of(print.name()).equals(Optional.of(print)))
+        .filter(
+            print ->
+                touched.hasDevice(print.name())
+                    || !before.of(print.name()).equals(Optional.of(print)))
         .toList();
   }
 }

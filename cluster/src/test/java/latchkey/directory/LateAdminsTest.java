@@ -19,6 +19,7 @@ import latchkey.model.Account;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Enrolment;
+import latchkey.model.Grant;
 import latchkey.model.JobKey;
 import latchkey.model.LocalLocks;
 import latchkey.model.Mark;
@@ -26,6 +27,7 @@ import latchkey.model.Platform;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
 import latchkey.model.Refused;
+import latchkey.model.Role;
 import latchkey.model.SsoIdentity;
 import latchkey.model.Subject;
 import latchkey.model.Upstream;
@@ -488,6 +490,70 @@ class LateAdminsTest {
 
     assertThat(state.mirror().view().marks().lockOn(Subject.device("campus"))).isPositive();
     assertThat(state.lastRestore().lacking(lost.index(), state.mirror().view())).isPresent();
+  }
+
+  @Test
+  void noticesTakeBackWhatWasGivenAfterTheWitnesssView() {
+    var role = new Role("night", 15, List.of(new Role.Rule(true, "show .*")));
+    var wider = new Role("night", 15, List.of(new Role.Rule(true, ".*")));
+    Principal plain = new Principal("promoted", Principal.Kind.JOB, List.of(), false);
+    Device old = ((Edit.PutDevice) device(1, "")).device();
+    Device added = ((Edit.PutDevice) device(2, "")).device();
+    state.apply(new DirectoryCommand.Found(job("first", 1), Level.NEWEST));
+    state
+        .mirror()
+        .step(
+            new Delta.Edited(
+                List.of(
+                    new Edit.PutRole(role),
+                    new Edit.PutRole(new Role("day", 1, List.of())),
+                    grant("older", "night"),
+                    new Edit.PutPrincipal(plain),
+                    new Edit.PutDevice(old))));
+    lost.jumpTo(state.mirror().view());
+    var behind = new Mirror();
+    behind.jumpTo(lost.view());
+    Notices notices = Notices.of(lost);
+    List<Edit> gifts =
+        List.of(
+            new Edit.PutRole(wider),
+            grant("tonight", "day"),
+            grant("kept", "day"),
+            new Edit.PutPrincipal(new Principal("promoted", Principal.Kind.JOB, List.of(), true)),
+            new Edit.PutPrincipal(
+                new Principal("guest", Principal.Kind.ENGINEER, List.of(), false)),
+            new Edit.PutDevice(old.withGroups(List.of("core"))),
+            new Edit.PutDevice(added.withGroups(List.of("core"))),
+            device(3, ""));
+    state.mirror().step(new Delta.Edited(gifts));
+    lose(gifts.toArray(Edit[]::new));
+    long basis = lost.index();
+    lose(
+        new Edit.PutRole(role),
+        new Edit.RemoveGrant("tonight"),
+        new Edit.PutPrincipal(plain),
+        new Edit.RemovePrincipal("guest"),
+        new Edit.PutDevice(old),
+        new Edit.PutDevice(added));
+    behind.accept(notices.after(behind.index(), behind.view().chain(), true));
+
+    List<String> lines =
+        new NoticedDenials(behind.knowledge(LocalLocks.NONE))
+            .addTo(state.mirror(), basis, new LockOrigins());
+
+    assertThat(lines)
+        .filteredOn(it -> !it.startsWith("retire") && !it.equals("lock principal:guest"))
+        .containsExactlyInAnyOrder(
+            "remove principal:guest",
+            "remove grant:older",
+            "remove grant:tonight",
+            "lock principal:promoted",
+            "lock device:d1",
+            "lock device:d2");
+  }
+
+  private static Edit grant(String name, String role) {
+    return new Edit.PutGrant(new Grant(name, List.of("*"), List.of("core"), role));
   }
 
   private void overrideWithUpstreams() {
