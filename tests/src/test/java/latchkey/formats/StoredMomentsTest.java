@@ -67,6 +67,7 @@ class StoredMomentsTest {
           "RareShapeScenarios#aDeviceWithManyIdleLinesIsHandedOver",
           "RareShapeScenarios#aRegionStandsStillThroughLargeEdits",
           "ClosedLinesTest#noOtherServerPermitsItWhileItsShardIsDown",
+          "MarksAheadTest#onlyTheBoxThatLeavesANetworkWaitsForItsEdit",
           "TakenAddressTest#aBoxThatMovesKeepsItsShellsOnPortsThatTheFormerRecordDidNotUse",
           "LogoutTest#soItDoesWithNoExecOfTheFirstRunsIfTheBoxAnswersPrompts",
           "LogoutTest#withNoAccountingALogoutSparesTheNextRunOnThePortWhicheverServersItAsks",
