@@ -12,7 +12,7 @@ Each open bug needs a steady test that is expected to fail. Several had shown on
 | An isolated server | `IsolatedServerTest` | Nothing: it needs no load |
 | A woken server's 0.1 s | `ConnectionTest.aWokenServerPermitsAGoodCommandThatTakesItOverATenthOfASecond` | A decision that takes 120 ms |
 
-The model shows the first three only with its short sessions, whose cost is mostly the mint and the login. With the usual ones it refused no other sender up to 1.9 capacities, and no command took 3 s in a twentyfold flood. The lab has handshakes and cold code, which the model lacks. So these tests show that the throttle can fail in that way, and not that the storms failed for that reason alone.
+The first three use the model's short sessions, whose cost is mostly the mint and the login. With the usual ones it refused no other sender up to 1.9 capacities, and no command took 3 s in a twentyfold flood. The lab has handshakes and cold code, which the model lacks. So these tests show that the throttle can fail in that way, and not that the storms failed for that reason alone.
 
 We first meant to test the closed ports in `StartTurnTest`. But waiting for a turn is that class's job, and a cure would open the ports elsewhere, so the test would have gone on failing after it.
 
