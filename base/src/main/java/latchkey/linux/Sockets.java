@@ -60,7 +60,7 @@ public final class Sockets {
   }
 
   private static final InetAddress EVERY_ADDRESS = InetAddress.ofLiteral("::");
-  private static final int BUFFER_BYTES = 1 << 16;
+  public static final int BUFFER_BYTES = 1 << 16;
   private static final int MSG_NOSIGNAL = 0x4000;
   private static final int MSG_MORE = 0x8000;
   private static final int SHUT_WR = 1;

@@ -84,9 +84,10 @@ public final class Deadlines {
     Pauses.Reading reading = pauses.get();
     long nowMs = from.monotonicMs();
     long waitedMs = from.waitedMs();
+    long earliestMs = Math.max(from.emptyAtMs(), nowMs - reading.longestWaitMs(waitedMs));
     var request =
         new Request<>(
-            nowMs - (isNewest ? waitedMs : reading.longestWaitMs(waitedMs)),
+            isNewest ? nowMs - waitedMs : Math.min(earliestMs, nowMs - waitedMs),
             nowMs - waitedMs,
             reading.runningMs() - Math.min(waitedMs, reading.burstMs()),
             reading,

@@ -6,6 +6,7 @@ import latchkey.linux.ByteQueue;
 import latchkey.linux.Linux;
 import latchkey.linux.Poller;
 import latchkey.linux.Ring;
+import latchkey.linux.Sockets;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,11 @@ final class DeviceSocket implements Transport, Poller.Watcher {
   private final ByteQueue unsent = new ByteQueue();
   private long heldBytes;
   private long waitedMs;
+  private long emptiedAtMs = Long.MIN_VALUE;
+
+  /** The same, but from before the oldest byte that has not been decided. */
+  private long emptyAtMs = Long.MIN_VALUE;
+
   private boolean inputEnded;
   private boolean closing;
 
@@ -94,6 +100,11 @@ final class DeviceSocket implements Transport, Poller.Watcher {
   }
 
   @Override
+  public long emptyAtMs() {
+    return emptyAtMs;
+  }
+
+  @Override
   public boolean hasPeerClosed() {
     return worker.sockets.hasPeerClosed(fd);
   }
@@ -104,8 +115,11 @@ final class DeviceSocket implements Transport, Poller.Watcher {
     if (closing) {
       return;
     }
+    long askedAtMs = monotonicMs(); // First, since a pause may follow the read.
     int count = worker.sockets.receive(fd);
     if (count > 0) {
+      emptyAtMs = unread.isEmpty() ? emptiedAtMs : emptyAtMs;
+      emptiedAtMs = count < Sockets.BUFFER_BYTES ? askedAtMs : emptiedAtMs;
       if (unread.isEmpty() && count <= space.capacity()) {
         space.clear().put(worker.sockets.received()).flip();
       } else {

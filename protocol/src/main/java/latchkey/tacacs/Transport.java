@@ -18,6 +18,9 @@ public interface Transport extends Executor {
   /** How long the newest bytes waited at this machine before they were read, if that is long. */
   long waitedMs();
 
+  /** When the socket was last found empty before the bytes that are being decided, or long ago. */
+  long emptyAtMs();
+
   /** Whether the device has closed its end, which one that still waits for a reply may also do. */
   boolean hasPeerClosed();
 }

@@ -187,6 +187,22 @@ class ConnectionTest {
     assertDeniedAfter(100, heldBehindANewerPacket(4000, 2840));
   }
 
+  @Test
+  void oneThatCameAfterItsConnectionWasReadIsNotDatedBeforeThat() {
+    wire.pause(4000);
+    wire.feed(opening(STOP, 3, true));
+    wire.pass(100);
+
+    assertDeniedAfter(1800, heldBehindANewerPacket(0, 0));
+  }
+
+  @Test
+  void butAReadFromBeforeThePauseGivesItNoMoreTime() {
+    wire.feed(opening(STOP, 3, true));
+
+    assertDeniedAfter(100, heldBehindANewerPacket(4000, 100));
+  }
+
   @KnownIssue
   @Test
   void aServerWithAHundredthOfACpuDeniesInTime() {

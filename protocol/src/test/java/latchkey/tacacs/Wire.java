@@ -20,6 +20,7 @@ final class Wire implements Transport {
   private Pauses.Reading pauses = Pauses.Reading.at(0);
   private final Deadlines deadlines = new Deadlines(() -> pauses, () -> leased);
   private long nowMs;
+  private long fedAtMs = Long.MIN_VALUE;
   private Header lastReply;
 
   Wire(InetAddress sender, Clients clients) {
@@ -33,6 +34,7 @@ final class Wire implements Transport {
   Wire feed(byte... bytes) {
     connection.receive(unread.put(bytes).flip());
     unread.compact();
+    fedAtMs = nowMs;
     return this;
   }
 
@@ -91,6 +93,11 @@ final class Wire implements Transport {
   @Override
   public long waitedMs() {
     return waitedMs;
+  }
+
+  @Override
+  public long emptyAtMs() {
+    return fedAtMs;
   }
 
   @Override
