@@ -391,28 +391,39 @@ public final class Replay {
     BoxLocks.heirs(earlier, mirror.view().marks())
         .forEach(
             it -> notes.add(it.id() + " is locked, because it has a locked device's address."));
-    mirror
-        .view()
-        .estate()
-        .devices()
-        .notIn(before.devices())
-        .filter(device -> before.devices().get(device.name()) == null)
-        .forEach(device -> shutIfKnownBefore(device, before));
+    shutThoseKnownBefore(
+        mirror
+            .view()
+            .estate()
+            .devices()
+            .notIn(before.devices())
+            .filter(device -> before.devices().get(device.name()) == null)
+            .toList(),
+        before);
     return true;
   }
 
   /**
    * A box that had another record most likely has that one's secret. It is then told no, where with
    * a wrong secret it would get no answer, and might let somebody in by itself. That goes for a
-   * rename too, since the records do not say whether it came with a new secret.
+   * rename too, since the records do not say whether it came with a new secret. They are edited in
+   * one step, since each step looks at every lock.
    */
-  private void shutIfKnownBefore(Device added, Estate before) {
-    Device former = before.deviceAt(added.prefix());
-    if (former != null && !planner.hasTheStandIn(former)) {
-      var reseal =
-          new Edit.ResealDevice(added.name(), added.sealedSecrets(), former.sealedSecrets());
-      mirror.step(new Delta.Edited(List.of(reseal)));
-      lock(Subject.device(added.name()), "it has only the secret of " + former.name());
+  private void shutThoseKnownBefore(List<Device> added, Estate before) {
+    var reseals = new ArrayList<Edit>();
+    var locks = new ArrayList<Mark>();
+    for (Device device : added) {
+      Device former = before.deviceAt(device.prefix());
+      if (former != null && !planner.hasTheStandIn(former)) {
+        reseals.add(
+            new Edit.ResealDevice(device.name(), device.sealedSecrets(), former.sealedSecrets()));
+        locks.add(
+            notedLock(Subject.device(device.name()), "it has only the secret of " + former.name()));
+      }
+    }
+    if (!reseals.isEmpty()) {
+      mirror.step(new Delta.Edited(reseals));
+      write(locks);
     }
   }
 
@@ -423,8 +434,12 @@ public final class Replay {
   }
 
   private void lock(Subject subject, String why) {
-    write(List.of(new Mark(Mark.Kind.LOCK, subject, 0)));
+    write(List.of(notedLock(subject, why)));
+  }
+
+  private Mark notedLock(Subject subject, String why) {
     notes.add(subject.id() + " is locked, because " + why + ".");
+    return new Mark(Mark.Kind.LOCK, subject, 0);
   }
 
   private void write(List<Mark> marks) {

@@ -167,7 +167,7 @@ class RareShapeScenarios {
       shell.login().redeemOverRadiusAt(west.server()).awaitYes();
       Line line = Line.overRadius(ROUTER.name(), "", new LoginName(BACKUP, 0), kind.name());
       String task = kind == SessionRecord.Kind.STOP ? "" : Long.toString(token);
-      var record = new SessionRecord(kind, line, task, 1 + kind.ordinal(), 0);
+      var record = new SessionRecord(kind, line, task, token, 0);
       await(homeOf(ROUTER).account(index(), new StoreCommand.Account(List.of(record)), TIMEOUT_MS));
     }
   }

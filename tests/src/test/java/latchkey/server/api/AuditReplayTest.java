@@ -675,6 +675,31 @@ class AuditReplayTest {
         .startsWith(new Edit.RemovePrincipal("alice"));
   }
 
+  @Test
+  void manyRenamesTakeAsFewStepsAsOne() {
+    apply("{'devices': [%s]}".formatted(boxes("old")));
+    restored.jumpTo(lost.view());
+    View backup = lost.view();
+    String old = IntStream.range(0, 100).mapToObj("'old-%d'"::formatted).collect(joining(","));
+    apply("{'devices': [%s], 'remove': {'devices': [%s]}}".formatted(boxes("new"), old));
+
+    replay();
+
+    assertThat(locked()).hasSize(100);
+    assertThat(restored.view().estate().devices().get("new-7").sealedSecrets())
+        .isEqualTo(backup.estate().devices().get("old-7").sealedSecrets());
+    assertThat(restored.index() - backup.index()).isEqualTo(3);
+  }
+
+  private static String boxes(String name) {
+    return IntStream.range(0, 100)
+        .mapToObj(
+            it ->
+                "{'name': '%s-%d', 'address': '10.9.0.%2$d', 'platform': 'ios', 'region': 'east', 'secret': 'a-secret-of-this-box'}"
+                    .formatted(name, it))
+        .collect(joining(","));
+  }
+
   private void beginAnEra() {
     restored.jumpTo(restored.view().renumbered(Eras.firstIndexOf(7), restored.index()));
   }
