@@ -16,10 +16,22 @@ A network's lines name their box, and a host's do not. A read fell back to the f
 
 From level 6 a login or a record first moves the former entry to the present line.
 
-## What is left
+## Second pass
 
-A shell is denied if its record is narrowed to its box and then gets a new address, with no login or record on its line in between.
+The same tester had found a shell denied once its record was narrowed to its box and then got a new address. A read went back by one edit only, so a record that was widened twice lost its shells too. A model tester of devices found that as well, and that the two entries then undid an IOS logout again.
+From level 6 it follows the box back through every prefix of its record (`Lineages.staysOf`), and judges the entry as if it had been moved already. So no record decides the answer.
+
+The model fixer of that denial found two permits by reading, both from the move in the first fix.
+
+| Permit | Cause | Fix |
+|---|---|---|
+| A box is [revoked under a record of its own](k109-a-box-returns-to-its-network.md), and returns. Its network is narrowed to it, and it sends a record. The revoked shell runs | The mark is kept by address, and was looked up only for a line that names its box | It is looked up for each network that the box has been in |
+| An IOS network is narrowed to one box, and then moves to another of its boxes. A logged-out shell there runs on the first box's login | Only another *record* at the address put a port in doubt | The record's own former network does too |
+
+## What it costs
+
+A line that is unknown costs a look-up for each former prefix. An IOS shell is denied if its record is narrowed to its box and then moves within the old network, unless a record for its line came in between. To spare it, the question about former ports would have to leave out the entry that was judged, and that was not built.
 
 ## Tests
 
-`LoginRightsTest.whateverRecordsComeThen` and the next.
+`LoginRightsTest.whateverRecordsComeThen` and the next, `FormerPrefixesTest` and `faults/revocation-narrowed-network-revives-a-shell.py`.

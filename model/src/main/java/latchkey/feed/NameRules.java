@@ -172,16 +172,21 @@ public final class NameRules {
 
   /** The newest mark on a record that had taken the line's box out of its network, or 0. */
   public long boxSweptAt(Line line) {
-    Place place =
-        retirements.ofDevice(line.device()).boxSweptAt() == 0
-            ? null
-            : view.estate().lastPlaceOf(line.device());
+    long newest = retirements.ofDevice(line.device()).boxSweptAt();
+    Place place = newest == 0 ? null : view.estate().lastPlaceOf(line.device());
     if (place == null) {
       return 0;
     }
-    // A box keeps its logins when its record grows from its address to a network, or shrinks.
+    // An address that the box has left may have been swept again since, for another box.
+    return view.estate().lineages().staysOf(line).stream()
+        .filter(it -> !it.record().isHost())
+        .mapToLong(it -> Math.min(newest, retirements.tenures().sweptAt(it.box(), it.record())))
+        .reduce(boxSweptAt(line, place.prefix()), Math::max);
+  }
+
+  /** A box keeps its logins when its record grows from its address to a network, or shrinks. */
+  private long boxSweptAt(Line line, Prefix now) {
     Lineage.Origin left = view.estate().lineages().lastRenumbering(line.device());
-    Prefix now = place.prefix();
     Prefix former = left == null ? now : left.from().place().prefix();
     if (line.box().isEmpty()) {
       return now.isHost() ? 0 : retirements.tenures().sweptAt(former, now);
@@ -280,7 +285,18 @@ public final class NameRules {
     return tenure != null
         && tenure.takenAt() > token.mintIndex()
         && isRecent(tenure.leftAt())
-        && lineages.namesBehind(line.device()).size() > 1;
+        && (lineages.namesBehind(line.device()).size() > 1 || hadAnotherBoxThere(line));
+  }
+
+  /** Whether the line's box has moved to another address of a network that its record once was. */
+  private boolean hadAnotherBoxThere(Line line) {
+    Place place = view.estate().lastPlaceOf(line.device());
+    if (place == null) {
+      return false;
+    }
+    Prefix address = line.box().isEmpty() ? place.prefix() : Prefix.parse(line.box());
+    return view.estate().lineages().staysOf(line).stream()
+        .anyMatch(it -> it.record().contains(address) && !it.box().equals(address));
   }
 
   private boolean hasCrossed(String device) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toCollection;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -184,7 +185,10 @@ public record Lineages(
 
   /** Where the record was before it came to its address, or null if it has had no other. */
   public Lineage.@Nullable Origin lastRenumbering(String device) {
-    Lineage heir = of(device);
+    return lastRenumbering(of(device));
+  }
+
+  private Lineage.@Nullable Origin lastRenumbering(@Nullable Lineage heir) {
     while (heir != null) {
       Lineage.Origin own = heir.originByName();
       if (own == null || !own.from().place().prefix().equals(heir.place().prefix())) {
@@ -193,6 +197,33 @@ public record Lineages(
       heir = whole(own.from());
     }
     return null;
+  }
+
+  /** The address that a box had while its record had this prefix. */
+  public record Stay(Prefix record, Prefix box) {}
+
+  /**
+   * Where the line's box was under the former prefixes of its record, the newest first. A box moves
+   * with a record that goes from one host to another, and otherwise stays where it is.
+   */
+  public List<Stay> staysOf(Line line) {
+    var stays = new ArrayList<Stay>();
+    Lineage heir = of(line.device());
+    Lineage.Origin left = lastRenumbering(heir);
+    if (heir == null || left == null) {
+      return stays;
+    }
+    Prefix later = heir.place().prefix();
+    Prefix box = line.box().isEmpty() ? later : Prefix.parse(line.box());
+    for (; left != null && later.contains(box); left = lastRenumbering(whole(left.from()))) {
+      Prefix former = left.from().place().prefix();
+      box = former.isHost() && later.isHost() ? former : box;
+      if (former.contains(box)) {
+        stays.add(new Stay(former, box));
+      }
+      later = former;
+    }
+    return stays;
   }
 
   /** The name of the earliest record that is known to have had this address of the device's. */

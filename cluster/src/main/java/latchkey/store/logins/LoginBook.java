@@ -18,7 +18,6 @@ import latchkey.model.LineKind;
 import latchkey.model.Lineage;
 import latchkey.model.Marks;
 import latchkey.model.Minted;
-import latchkey.model.Prefix;
 import latchkey.store.tables.Lists;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
@@ -66,6 +65,7 @@ public final class LoginBook {
     LineLog log = table.get(LineLog.class, line);
     if (log == null) {
       log = underItsFormerPrefix(line);
+      log = log != null && Feature.FINAL_ENDINGS.isOnAt(mirror.level()) ? log.on(line) : log;
     }
     return log == null
         ? Judge.Verdict.NO_LOGIN
@@ -450,13 +450,13 @@ public final class LoginBook {
             == null) { // Only the first feature level had lines of a network that name no box.
       return line.box().isEmpty() ? null : table.get(LineLog.class, line.onBox(""));
     }
-    Prefix former = left.from().place().prefix();
-    Prefix address = line.box().isEmpty() ? device.prefix() : Prefix.parse(line.box());
-    LineLog log =
-        former.contains(address)
-            ? table.get(LineLog.class, line.onBox(former.isHost() ? "" : address.toString()))
-            : null;
-    return log == null ? null : log.asSureIn(LineLog.IN_DOUBT);
+    return estate.lineages().staysOf(line).stream()
+        .limit(Feature.FINAL_ENDINGS.isOnAt(mirror.level()) ? Long.MAX_VALUE : 1)
+        .map(it -> line.onBox(it.record().isHost() ? "" : it.box().toString()))
+        .flatMap(it -> Stream.ofNullable(table.get(LineLog.class, it)))
+        .findFirst()
+        .map(log -> log.asSureIn(LineLog.IN_DOUBT))
+        .orElse(null);
   }
 
   private LineLog withThisShardsDoubts(LineLog log) {
