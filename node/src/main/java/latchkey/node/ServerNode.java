@@ -206,7 +206,8 @@ public final class ServerNode {
           TRIM_PERIOD_MS, new HeapTrim(Runtime.getRuntime()::totalMemory, System::gc)::check);
     }
     node.own(
-        Disconnector.start(broker, node.id(), region, node.resolve(config.radius()).getAddress()));
+        Disconnector.start(
+            broker, log.search, node.id(), region, node.resolve(config.radius()).getAddress()));
     node.runUntilStopped(
         "API " + config.api() + ", TACACS+ " + config.tacacs() + ", RADIUS " + config.radius());
   }

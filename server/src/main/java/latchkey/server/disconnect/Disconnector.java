@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -14,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import latchkey.audit.ClusterSearch;
 import latchkey.feed.Knowledge;
 import latchkey.feed.View;
 import latchkey.model.Device;
@@ -71,6 +73,7 @@ public final class Disconnector {
   private static final Duration RECORDS_ON_THEIR_WAY = Duration.ofSeconds(1);
 
   private final Broker broker;
+  private final EarlierAnswers earlier;
   private final Senders senders;
   private final int region;
   private final InetAddress from;
@@ -89,8 +92,14 @@ public final class Disconnector {
   private volatile List<LoginQuery.RegionLocks> distantLocks = List.of();
 
   private Disconnector(
-      Broker broker, Senders senders, int region, InetAddress from, Semaphore sockets) {
+      Broker broker,
+      EarlierAnswers earlier,
+      Senders senders,
+      int region,
+      InetAddress from,
+      Semaphore sockets) {
     this.broker = broker;
+    this.earlier = earlier;
     this.senders = senders;
     this.region = region;
     this.from = from;
@@ -102,13 +111,14 @@ public final class Disconnector {
    * server.
    */
   public static AutoCloseable start(
-      Broker broker, String processId, String region, InetAddress from) {
+      Broker broker, ClusterSearch audit, String processId, String region, InetAddress from) {
+    var earlier = new EarlierAnswers(search -> audit.search(search, Set.of()));
     var senders =
         new Senders(processId, broker.layout().indexOf(region), broker.roster()::serversOf);
     var sockets = new Semaphore(MAX_SOCKETS);
     List<Thread> threads =
         IntStream.range(0, Layout.REGIONS)
-            .mapToObj(each -> new Disconnector(broker, senders, each, from, sockets))
+            .mapToObj(each -> new Disconnector(broker, earlier, senders, each, from, sockets))
             .map(it -> Thread.ofPlatform().daemon().name("disconnects").start(it::run))
             .toList();
     return () -> threads.forEach(Thread::interrupt);
@@ -231,7 +241,11 @@ public final class Disconnector {
     Due due = request.covers().getFirst();
     Line line = due.key().line();
     if (due.besideGoodLogins() && due.key().session().isEmpty()) {
+      CompletableFuture<Boolean> refused = earlier.refusedAll(request.covers());
       LockSupport.parkNanos(RECORDS_ON_THEIR_WAY.toNanos());
+      if (refused.join()) {
+        return new Exchange.Result(Exchange.Result.NAK, "");
+      }
     }
     List<String> users = line.loginName().spellingsOn(device.platform());
     Exchange.Result result =
@@ -266,6 +280,8 @@ public final class Disconnector {
             line.devicePort(),
             "token",
             due.key().token(),
+            "session",
+            due.key().session(),
             "details",
             result.details());
     return result;

@@ -73,6 +73,12 @@ record Exchange(
       return outcome.equals(ENDED_LINE.outcome);
     }
 
+    /** Whether the device lacks the shell. Earlier releases recorded a failure as a NAK too. */
+    boolean isRefusal() {
+      return outcome.equals(NAK)
+          && FAILURES.stream().noneMatch(cause -> details.equals("Error-Cause " + cause));
+    }
+
     /** After a refusal, the result of the next request, if that is sent. */
     private Result orIfRefused(Supplier<Result> asking) {
       Result next = outcome.equals(NAK) ? asking.get() : this;
