@@ -31,3 +31,5 @@ Taking their tag off would then leave their grants in force, in silence. Today's
 
 The stop could be passed to the earlier shard. But a rename ends the device's logins and hands nothing over, and that shard no longer takes records for the device.
 It would need the lineages that level 5 has stopped using for shells. The cost of leaving it is one row too many in a listing. Nothing was built.
+
+A later fixer designed it, and left it too. A Junos stop names no session, so a resent stop of a newer shell would take the older one off the list while it is open. A task id is exact, but only the present shard can say that it was not a newer session's, and no reply carries that. One row too many is the safer error.

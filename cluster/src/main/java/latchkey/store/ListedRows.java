@@ -35,7 +35,11 @@ record ListedRows(
     Line line = note.line();
     Place place = estate().lastPlaceOf(line.device());
     Platform platform = place == null ? Platform.JUNOS : place.platform();
-    boolean unasked = line.kind() == LineKind.UNASKED || !platform.mayAskAboutCommands();
+    Device device = estate().devices().get(line.device());
+    boolean unasked =
+        line.kind() == LineKind.UNASKED
+            || !platform.mayAskAboutCommands()
+            || (line.user().isEmpty() && device != null && device.isSetUpForRadius());
     boolean revoked =
         judge.mayBeHit(note)
             || judge.mayBeHit(note.ofSomebody(query.principal()))

@@ -236,19 +236,23 @@ sealed class NamedLines implements Lines, Lines.Freight permits UpgradingLines {
     book.lostLoginsSince(markIndexBefore);
     // Nothing but an admin can end a forgotten shell that never asks.
     Stream<String> unasked =
-        mirror
-            .view()
-            .estate()
-            .devices()
-            .values()
-            .filter(
-                it ->
-                    !it.platform().mayAskAboutCommands()
-                        && (home.holds().test(Place.of(it))
-                            || wasLostWith(it)
-                            || mayHaveStoodInFor(it)))
-            .map(Device::name);
+        mirror.view().estate().devices().values().filter(this::needsANote).map(Device::name);
     book.noteEveryDeviceAnd(unasked, markIndexBefore, nowMs);
+  }
+
+  /** On a device that asks, and has an upstream, a note would bar every old password. */
+  private boolean needsANote(Device device) {
+    if (!device.platform().mayAskAboutCommands()) {
+      return wasItsOwn(device) || mayHaveStoodInFor(device);
+    }
+    return Feature.SHELLS_OF_OTHER_HOMES.isOnAt(mirror.level())
+        && device.isSetUpForRadius()
+        && !device.hasAnUpstream()
+        && wasItsOwn(device);
+  }
+
+  private boolean wasItsOwn(Device device) {
+    return home.holds().test(Place.of(device)) || wasLostWith(device);
   }
 
   private boolean mayHaveStoodInFor(Device device) {

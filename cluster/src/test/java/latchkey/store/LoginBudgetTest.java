@@ -18,6 +18,7 @@ import latchkey.model.Subject;
 import latchkey.store.Shard.Session;
 import latchkey.store.shells.Scope;
 import latchkey.store.shells.ShellListing.UnnamedRow;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -116,6 +117,19 @@ class LoginBudgetTest {
     assertThat(shard.page(new LoginQuery("bob", "", false), 0, 9).unnamed())
         .extracting(UnnamedRow::scope)
         .containsExactly(Scope.DEVICE);
+  }
+
+  /** The audit log still says which sign-in it was. */
+  @KnownIssue
+  @Test
+  void aRadiusShellsNoteIsNotHitByAMarkOnAnotherSignIn() {
+    shard.logInOverRadius(shard.signIn("alice"), box, "1");
+    logInFrom("a");
+    shard.runFor(4 * LIFETIME_MS);
+
+    shard.revoke(shard.signIn("alice").subject());
+
+    assertThat(listing().unnamed()).noneMatch(UnnamedRow::revoked);
   }
 
   private Session logInFrom(String address) {

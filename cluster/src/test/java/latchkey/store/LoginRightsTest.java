@@ -80,6 +80,17 @@ class LoginRightsTest {
     assertThat(stolen.command()).isPresent();
   }
 
+  /** This shard has dropped and lost nothing, but keeps no word of that. */
+  @KnownIssue
+  @Test
+  void butNotWhereThatSignInIsKnownNeverToHaveLoggedIn() {
+    Session good = shard.logIn("alice", host);
+
+    shard.revoke(shard.signIn("alice").subject());
+
+    assertThat(good.command()).isEmpty();
+  }
+
   /** Few tasks and ids, so that records are lost, repeated, reordered and taken for one another. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
@@ -223,16 +234,23 @@ class LoginRightsTest {
     assertThat(stolen.command()).isPresent();
   }
 
-  @KnownIssue
-  @Test
-  void aBoxKeepsItsLoginsWhenItsNetworkShrinksToItAndItThenMoves() {
-    Session shell = shard.logIn("alice", shard.put("leaf", "198.51.100.0/31", Platform.EOS));
-    shard.put("leaf", "198.51.100.1", Platform.EOS);
+  @ParameterizedTest
+  @CsvSource({"5, false", "6, true"})
+  void aRebuiltShardReportsAnybodysShellsOnADeviceThatIsSetUpForRadius(int level, boolean listed) {
+    var rebuilt = new Shard(level);
+    rebuilt.put("nexus", "192.0.2.1", Platform.NXOS);
+    rebuilt.requireMessageAuthenticator = false;
+    rebuilt.put("router", "192.0.2.2", Platform.IOS);
 
-    assertThat(shell.movedTo(shard.put("leaf", "198.51.100.9", Platform.EOS)).command()).isEmpty();
+    rebuilt.state.lines().stateLost(0, true, rebuilt.nowMs);
+    rebuilt.revoke(Subject.principal("alice"));
+
+    assertThat(rebuilt.page(new LoginQuery("alice", "", true), 0, 9).unnamed())
+        .map(it -> it.line().device())
+        .isEqualTo(listed ? List.of("router") : List.of());
   }
 
-  /** It may have lost a RADIUS login on a platform that can ask. */
+  /** It may have lost a RADIUS login, though nothing in the device's record says so. */
   @KnownIssue
   @Test
   void aRebuiltShardListsAnybodysShellsOnEveryDevice() {
@@ -544,6 +562,22 @@ class LoginRightsTest {
     shard.closeNamesOf(Subject.principal("alice"));
 
     shard.mint("alice", nexus).redeem(stolen.line);
+
+    assertThat(stolen.command()).isPresent();
+  }
+
+  /** Its command meets no login, as that of an expired connection does. */
+  @KnownIssue
+  @Test
+  void soDoesOneThatAsksUnderItsDevicesLaterName() {
+    Session stolen = shard.logInPlainly("alice", nexus).start();
+    shard.revoke(stolen.token());
+    Device renamed =
+        shard.put("renamed", "192.0.2.1", Platform.NXOS, new Edit.RemoveDevice("nexus"));
+    shard.closeNamesOf(Subject.principal("alice"));
+    stolen.movedTo(renamed).account(DENIED, "");
+
+    shard.mint("alice", renamed).redeem(stolen.line);
 
     assertThat(stolen.command()).isPresent();
   }

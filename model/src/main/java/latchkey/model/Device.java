@@ -141,4 +141,9 @@ public record Device(
   public boolean takesDisconnects() {
     return disconnectPort != 0 && prefix.isHost();
   }
+
+  /** Whether its record has a setting for RADIUS. Any other device may use that too. */
+  public boolean isSetUpForRadius() {
+    return disconnectPort != 0 || !requiresMessageAuthenticator;
+  }
 }
