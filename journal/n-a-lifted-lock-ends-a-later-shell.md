@@ -21,3 +21,8 @@ These were still refused while the view had the lock. Our belief that notices ca
 A lock on a principal now counts only if it stands in the view with the notices applied. A job that signs in then gets the notices' index, so the shard's rule above lets it in. `MarksAheadTest.anUnlockThatCameAheadHolds` fails without this. It was not run on a lab.
 
 A region that has the lock, and no word yet of the unlock, must refuse: it has had the same input as if there were none. An unlock of a device or a key waits for its delta, as a new device does.
+
+## The level that it needs
+
+That change first had no gate. A model fixer read it against 0.5.0. No state machine reads it, and what it stores is an epoch ahead of the view, which 0.5.0 gives too. So members could not differ, and it gave no wrong permit.
+But at level 5 an old and a new server with the same notices answered a sign-in or a look-up differently, and the shard still refused the new sign-in's mints. It now waits for level 6, which only denies as 0.5.0 does. Test: `KnowledgeTest`.

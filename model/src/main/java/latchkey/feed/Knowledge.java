@@ -67,8 +67,11 @@ public record Knowledge(LocalLocks localLocks, Outlook outlook, View view) {
 
   /** The epoch of a sign-in that begins now. A revocation or an unlock that came ahead is older. */
   public long epochFor(String principal) {
-    return outlook.marks().newestOnSignIns(principal) != 0
-            || view.marks().lockOn(Subject.principal(principal)) != 0
+    long revokedAt = outlook.marks().newestOnSignIns(principal);
+    if (!takesUnlocksAhead()) {
+      return Math.max(view.index(), revokedAt);
+    }
+    return revokedAt != 0 || view.marks().lockOn(Subject.principal(principal)) != 0
         ? index()
         : view.index();
   }
@@ -105,7 +108,14 @@ public record Knowledge(LocalLocks localLocks, Outlook outlook, View view) {
   /** The view's word, unless that is a principal's or a key's lock which a notice has lifted. */
   public @Nullable Refusal inView(Function<View, @Nullable Refusal> judge) {
     Refusal refusal = judge.apply(view);
-    return refusal == Refusal.LOCKED && !isWhole() ? judge.apply(forLogins()) : refusal;
+    return refusal == Refusal.LOCKED && !isWhole() && takesUnlocksAhead()
+        ? judge.apply(forLogins())
+        : refusal;
+  }
+
+  /** At a lower level, shards and the servers of an earlier release wait for the unlock's delta. */
+  private boolean takesUnlocksAhead() {
+    return Feature.LOCKS_OUTLIVED_BY_SIGN_INS.isOnAt(view.level());
   }
 
   private @Nullable Refusal orAhead(@Nullable Refusal byTheView, SignIn signIn) {
