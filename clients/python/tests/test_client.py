@@ -136,6 +136,18 @@ class ClientTest(unittest.TestCase):
                 client.token("core")
             self.assertEqual(dial.call_count, 2)
 
+    def test_a_names_next_address_serves_if_the_first_hangs(self) -> None:
+        port = int(self.serve("west", MINTED).rsplit(":", 1)[1])
+        with (
+            socket.create_server(("127.0.0.2", port)),
+            patch("latchkey._server.LookUp") as look_up,
+            patch("socket.create_connection", wraps=socket.create_connection) as dial,
+        ):
+            look_up().addresses.return_value = ["127.0.0.2", "127.0.0.1"]
+            Client(f"https://slow.invalid:{port}").token("core")
+        dialled = [call.args[0][0] for call in dial.call_args_list]
+        self.assertEqual(dialled, ["127.0.0.2", "127.0.0.1", "127.0.0.1"])
+
     def test_a_link_is_not_followed(self) -> None:
         url = self.serve("west", MINTED, MINTED)
         Client(url).token("core")

@@ -20,6 +20,7 @@ _CONNECT_S = 2.0
 _SILENT_FOR_S = 30.0
 # A firewall may forget an idle connection without a word, and a request on it would hang.
 _IDLE_S = 30.0
+_TURNED_AWAY = (ConnectionResetError, ssl.SSLEOFError, ssl.SSLZeroReturnError)
 _MAX_REPLY_BYTES = 65536
 _REPLY_FIELDS = {
     "/v1/sign-ins": ("credential",),
@@ -51,6 +52,7 @@ class Server:
         self._tls = tls
         self._silent_until = 0.0
         self._look_up: LookUp | None = None
+        self._working_address: str | None = None
         self._idle: dict[int, list[tuple[float, http.client.HTTPSConnection]]] = {}
 
     @property
@@ -107,29 +109,36 @@ class Server:
     def _connect(self, timeout_s: float) -> http.client.HTTPSConnection:
         host, port = self._address
         connection = http.client.HTTPSConnection(host, port, timeout=timeout_s, context=self._tls)
-        try:
-            with self._dial(timeout_s) as plain:
-                plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                connection.sock = self._tls.wrap_socket(plain, server_hostname=host)
-        except OSError as error:
-            if isinstance(error, (ConnectionResetError, ssl.SSLEOFError, ssl.SSLZeroReturnError)):
-                raise TurnedAway(f"{self.url} turned the connection away") from None
-            raise self._silence(error) from None
-        return connection
+        errors: list[OSError] = []
+        for address in self._addresses(timeout_s):
+            reached = False
+            try:
+                with socket.create_connection((address, port), timeout_s) as plain:
+                    reached = True
+                    plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                    connection.sock = self._tls.wrap_socket(plain, server_hostname=host)
+            except OSError as error:
+                # A bad certificate says more than another address's closed port.
+                errors.insert(0 if reached else len(errors), error)
+            else:
+                self._working_address = address
+                return connection
+        if any(isinstance(error, _TURNED_AWAY) for error in errors):
+            raise TurnedAway(f"{self.url} turned the connection away")
+        raise self._silence(errors[0])
 
-    def _dial(self, timeout_s: float) -> socket.socket:
-        host, port = self._address
+    def _addresses(self, timeout_s: float) -> list[str]:
         look_up = self._look_up
         if not look_up or not look_up.may_serve:
-            self._look_up = look_up = LookUp(host)
-        addresses = look_up.addresses(timeout_s)
+            self._look_up = look_up = LookUp(self._address[0])
+        try:
+            addresses = look_up.addresses(timeout_s)
+        except OSError as error:
+            raise self._silence(error) from None
         if not addresses:
             self.note_silence()
             raise SlowLookUp(f"no answer from {self.url}: the look-up of its name has not ended")
-        for address in addresses[:-1]:
-            with suppress(OSError):
-                return socket.create_connection((address, port), timeout_s)
-        return socket.create_connection((addresses[-1], port), timeout_s)
+        return sorted(addresses, key=lambda it: it != self._working_address)
 
     def _silence(self, error: Exception) -> NoAnswer:
         self.note_silence()

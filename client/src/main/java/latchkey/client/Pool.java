@@ -12,21 +12,21 @@ import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import latchkey.api.Urgency;
+import latchkey.client.Dial.Failure;
 import latchkey.client.Transport.Request;
 import latchkey.client.Transport.Response;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,6 @@ final class Pool {
   private static final int UNUSED_MS = 6_000;
 
   private static final int DIAL_TIMEOUT_MS = 3_000;
-  private static final int LEAST_DIAL_MS = 1_000;
   private static final int HANDSHAKE_TIMEOUT_MS = 6_000;
   private static final int MAX_RESPONSE_BYTES = 1 << 30; // a whole inventory's diff
 
@@ -150,42 +149,40 @@ final class Pool {
       List<InetAddress> addresses = List.of(names.addressesOf(server.getHost()));
       loop.execute(() -> connect(addresses));
     } catch (UnknownHostException e) {
-      loop.execute(() -> dialFailed(e, false));
+      loop.execute(() -> dialEnded(Optional.of(new Failure(e, false))));
     }
   }
 
-  /** The addresses share one dial's time, so that another server is not tried much later. */
   private void connect(List<InetAddress> addresses) {
     failed.retainAll(addresses);
-    connect(
-        addresses.stream().sorted(comparingInt(failed::indexOf)).toList(),
-        Math.max(LEAST_DIAL_MS, DIAL_TIMEOUT_MS / addresses.size()));
+    var _ =
+        Dial.any(
+                loop,
+                addresses.stream().sorted(comparingInt(failed::indexOf)).toList(),
+                this::connect)
+            .thenAccept(this::dialEnded);
   }
 
-  private void connect(List<InetAddress> addresses, int timeoutMs) {
-    InetAddress address = addresses.getFirst();
+  private CompletableFuture<Optional<Failure>> connect(InetAddress address) {
+    var end = new CompletableFuture<Optional<Failure>>();
     int port = server.getPort() < 0 ? 443 : server.getPort();
     var connection = new ClientConnection(server, this::release);
     ChannelFuture connected =
         new Bootstrap()
             .group(loop)
             .channel(NioSocketChannel.class)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMs)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, DIAL_TIMEOUT_MS)
             .handler(connection)
             .connect(address, port);
     connected.addListener(
         _ -> {
           if (connected.isSuccess()) {
-            secure(connected.channel(), address, port, connection);
-            return;
-          }
-          tryLast(address);
-          if (addresses.size() > 1) {
-            connect(addresses.subList(1, addresses.size()), timeoutMs);
+            secure(connected.channel(), port, connection, end);
           } else {
-            dialFailed(connected.cause(), false);
+            end.complete(Optional.of(new Failure(connected.cause(), false)));
           }
         });
+    return end.whenComplete((failure, _) -> failure.ifPresent(_ -> tryLast(address)));
   }
 
   private void tryLast(InetAddress address) {
@@ -193,7 +190,11 @@ final class Pool {
     failed.add(address);
   }
 
-  private void secure(Channel channel, InetAddress address, int port, ClientConnection connection) {
+  private void secure(
+      Channel channel,
+      int port,
+      ClientConnection connection,
+      CompletableFuture<Optional<Failure>> end) {
     long connectedNanos = System.nanoTime();
     SslHandler handler = tls.newHandler(channel.alloc(), server.getHost(), port);
     handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
@@ -210,12 +211,10 @@ final class Pool {
         .addListener(
             handshake -> {
               if (!handshake.isSuccess()) {
-                tryLast(address);
-                Throwable cause = handshake.cause();
-                dialFailed(cause, cause instanceof IOException && !(cause instanceof SSLException));
+                end.complete(Optional.of(new Failure(handshake.cause(), true)));
                 return;
               }
-              dialling--;
+              end.complete(Optional.empty());
               open++;
               long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - connectedNanos);
               loop.schedule(connection::closeIfUnused, UNUSED_MS - ageMs, TimeUnit.MILLISECONDS);
@@ -225,11 +224,11 @@ final class Pool {
   }
 
   /** With connections open, the server may just be full, and those will carry the requests. */
-  private void dialFailed(Throwable cause, boolean turnedAway) {
+  private void dialEnded(Optional<Failure> failure) {
     dialling--;
-    if (open == 0) {
-      List.copyOf(waiting)
-          .forEach(exchange -> failUnsent(exchange, ClientConnection.describe(cause), turnedAway));
+    if (failure.isPresent() && open == 0) {
+      String why = ClientConnection.describe(failure.get().cause());
+      List.copyOf(waiting).forEach(it -> failUnsent(it, why, failure.get().turnedAway()));
     }
   }
 

@@ -11,13 +11,20 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PoolTest {
   private static final Transport.Request STATUS =
@@ -39,13 +46,15 @@ class PoolTest {
     }
   }
 
-  @Test
-  void aNamesNextAddressIsDialledIfTheFirstRefuses() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNamesNextAddressIsDialledIfTheFirstRefusesOrHangs(boolean hangs) throws IOException {
     var threads = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     InetAddress[] addresses = {
       InetAddress.ofLiteral("127.0.0.2"), InetAddress.ofLiteral("127.0.0.1")
     };
-    try (var second = new ServerSocket(0, 1, addresses[1])) {
+    try (var second = new ServerSocket(0, 1, addresses[1]);
+        var _ = hangs ? new ServerSocket(second.getLocalPort(), 1, addresses[0]) : null) {
       second.setSoTimeout(20_000);
       URI server = URI.create("https://shared.invalid:" + second.getLocalPort());
       var tls = SslContextBuilder.forClient().build();
@@ -58,6 +67,41 @@ class PoolTest {
     } finally {
       var _ = threads.shutdownGracefully();
     }
+  }
+
+  @Test
+  void aBadCertificateIsReportedThoughTheNextAddressIsClosed() {
+    var bad = new Dial.Failure(new SSLException("untrusted"), true);
+    var closed = new Dial.Failure(new ConnectException(), false);
+    var failures = List.of(closed, bad, closed).iterator();
+
+    var end =
+        Dial.any(
+            new EmbeddedChannel().eventLoop(),
+            Collections.nCopies(3, InetAddress.getLoopbackAddress()),
+            _ -> CompletableFuture.completedFuture(Optional.of(failures.next())));
+
+    assertThat(end).isCompletedWithValue(Optional.of(bad));
+  }
+
+  @Test
+  void aSlowAddressStillCountsOnceTheNextHasFailed() {
+    var clock = new EmbeddedChannel();
+    var slow = new CompletableFuture<Optional<Dial.Failure>>();
+    var closed = Optional.of(new Dial.Failure(new ConnectException(), false));
+    var attempts = List.of(slow, CompletableFuture.completedFuture(closed)).iterator();
+    var end =
+        Dial.any(
+            clock.eventLoop(),
+            Collections.nCopies(2, InetAddress.getLoopbackAddress()),
+            _ -> attempts.next());
+
+    clock.advanceTimeBy(5, TimeUnit.SECONDS);
+    clock.runPendingTasks();
+    assertThat(attempts).isExhausted();
+    slow.complete(Optional.empty());
+
+    assertThat(end).isCompletedWithValue(Optional.empty());
   }
 
   @Test
