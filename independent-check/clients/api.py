@@ -29,15 +29,15 @@ def is_at_work(report):
 
 
 def _named_in(records: dict) -> tuple:
-    names = defaultdict(list)
+    by_kind: dict[str, list[str]] = defaultdict(list)
     for kind, some in records.items():
         if isinstance(some, list):
-            names[kind] += [each["name"] for each in some]
+            by_kind[kind] += [each["name"] for each in some]
     for kind, some in records.get("remove", {}).items():
-        names[kind] += some
+        by_kind[kind] += some
     return tuple(
         (kind, name)
-        for kind, some in names.items()
+        for kind, some in by_kind.items()
         for name in (some if len(some) <= MOST_OF_A_KIND else [""])
     )
 
