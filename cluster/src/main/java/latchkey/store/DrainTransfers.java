@@ -17,6 +17,7 @@ import latchkey.model.Growths;
 import latchkey.model.Layout;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
+import latchkey.model.Minted;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.store.logins.Entry;
@@ -242,6 +243,10 @@ final class DrainTransfers {
         lines.get().stateLost(0, false, nowMs);
       }
     }
+    Drain own = mirror.view().drains().of(shard.region());
+    if (own != null && !own.isAway() && !own.isMoving()) {
+      tokens.stopWaitingFor(this::cameBackIfAnythingDid);
+    }
     if (before.drains().newestSplit() != mirror.view().drains().newestSplit()) {
       tokens.dropIf(
           token -> regionOf(token) >= 0 && !keeps(regionOf(token), token.minted().device()));
@@ -302,6 +307,23 @@ final class DrainTransfers {
     answersForOutgoing = !parcels.isEmpty() && Feature.READS_AT_THE_SENDER.isOnAt(mirror.level());
   }
 
+  private boolean wouldReturn(Tokens.Unspent token) {
+    return Feature.RECEIPTS_THAT_FOLLOW.isOnAt(mirror.level()) && regionOf(token) == shard.region();
+  }
+
+  /**
+   * After an undrain. Its steps have brought the token or its receipt to this shard, unless a
+   * region was called lost, or the device has left its record or its shard. Without the note of
+   * where an expired one went, the shard can refuse it in a cut.
+   */
+  private boolean cameBackIfAnythingDid(Minted token) {
+    View view = mirror.view();
+    long since = token.mintIndex();
+    return view.drains().newestSplit() <= since
+        && view.retirements().ofDevice(token.device()).endedAt() <= since
+        && layout().shardIn(shard.region(), token.device()).equals(shard);
+  }
+
   /** Logins whose step was called off go back in the book. Its tokens may have been spent. */
   private void letGo(Drain was, @Nullable Drain now, long nowMs) {
     if (now != null && now.id() == was.id() && now.done() == was.done()) {
@@ -330,7 +352,12 @@ final class DrainTransfers {
       hold(
           Parcel.pack(
               label,
-              tokens.sendAbroad(tokensOf(drain, leaving), drain.receiverOf(step), label, nowMs),
+              tokens.sendAbroad(
+                  tokensOf(drain, leaving),
+                  this::wouldReturn,
+                  drain.receiverOf(step),
+                  label,
+                  nowMs),
               receiptsOf(drain, step),
               tokens.newestMint(),
               named().remove(leaving, line -> goesWith(drain, regionOf(line))),

@@ -122,13 +122,16 @@ final class Tokens {
   /**
    * A token that has moved unspent with its device. It still spells out this shard, which passes
    * its requests on for as long as the other may have a receipt.
+   *
+   * @param returning the token, if an undrain would bring it or its receipt back to this region
    */
   record Forwarded(
       Digest hash,
       int shard,
       Growth.Step step,
       long untilMs,
-      @Since(5) Optional<Layout.Shard> abroad)
+      @Since(5) Optional<Layout.Shard> abroad,
+      @Since(6) Optional<Minted> returning)
       implements Decision {}
 
   /** In place of a name that can no longer be taken to have been free at the mint. */
@@ -280,13 +283,18 @@ final class Tokens {
 
   /** Gives up the unspent tokens of these devices to that shard. */
   List<Unspent> send(Predicate<String> devices, int shard, Growth.Step step, long nowMs) {
-    return forward(unexpired(drop(devices), nowMs), shard, step, Optional.empty());
+    return forward(unexpired(drop(devices), nowMs), shard, step, Optional.empty(), _ -> false);
   }
 
   /** Gives up these unspent tokens to a shard of another region. */
   List<Unspent> sendAbroad(
-      Predicate<Unspent> which, Layout.Shard shard, Growth.Step step, long nowMs) {
-    return forward(unexpired(dropIf(which), nowMs), shard.number(), step, Optional.of(shard));
+      Predicate<Unspent> which,
+      Predicate<Unspent> returns,
+      Layout.Shard shard,
+      Growth.Step step,
+      long nowMs) {
+    return forward(
+        unexpired(dropIf(which), nowMs), shard.number(), step, Optional.of(shard), returns);
   }
 
   /** One that has expired may have been refused, and another shard's clock may be behind (P2). */
@@ -329,11 +337,22 @@ final class Tokens {
     returned.forEach(token -> forwarded.remove(token.hash()));
   }
 
+  /** The same for those that would have come back by now, had anything been left of them. */
+  void stopWaitingFor(Predicate<Minted> overdue) {
+    forwarded.values().removeIf(it -> it.returning().filter(overdue).isPresent());
+  }
+
   private List<Unspent> forward(
-      List<Unspent> sent, int shard, Growth.Step step, Optional<Layout.Shard> abroad) {
+      List<Unspent> sent,
+      int shard,
+      Growth.Step step,
+      Optional<Layout.Shard> abroad,
+      Predicate<Unspent> returns) {
     for (Unspent token : sent) {
       long untilMs = token.expiresAtMs() + FORWARDING_MS;
-      forwarded.put(token.hash(), new Forwarded(token.hash(), shard, step, untilMs, abroad));
+      Optional<Minted> returning = Optional.of(token).filter(returns).map(Unspent::minted);
+      forwarded.put(
+          token.hash(), new Forwarded(token.hash(), shard, step, untilMs, abroad, returning));
     }
     return sent;
   }
