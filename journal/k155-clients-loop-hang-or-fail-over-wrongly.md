@@ -27,7 +27,7 @@ Asking again only after a closed port would cost nothing, but would miss a serve
 
 While a region drops packets, each stand-in token takes up to 1.5 s longer, and 2 s behind a dead balancer. Java's concurrent mints share one probe. A home that is cut off and also turns a client away three times still gets a stand-in.
 
-The server could tell such a client that it lives, over the handshakes that are kept for revocations. But every mint that is turned away would then compete with those, which risks a late revocation to save a denial. A TLS alert before the close would need no handshake, but the command of 0.5.0 takes that for silence, and would ask for a stand-in sooner. Neither was built.
+The server could tell such a client that it lives, over the handshakes that are kept for revocations. But every mint that is turned away would then compete with those, which risks a late revocation to save a denial. A TLS alert before the close would need no handshake, but the command of 0.5.0 takes that for silence, and would ask for a stand-in sooner. Neither was built. [A note before the close](n-a-busy-home-is-stood-in-for.md) was, and did not help.
 
 ## Python's look-ups
 

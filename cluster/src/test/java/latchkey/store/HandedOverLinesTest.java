@@ -12,6 +12,7 @@ import latchkey.feed.Delta;
 import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Platform;
+import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Subject;
 import latchkey.model.Upstream;
@@ -99,8 +100,29 @@ class HandedOverLinesTest {
     assertThat(isRetired("renamed")).isTrue();
   }
 
+  /** Its shard knows the connections that may be idle by their former lines. */
   @Test
-  void soDoesOneThatLeavesItsRegion() {
+  @KnownIssue
+  void oneWhoseRecordOnlyGrowsToANetworkNeedsNone() {
+    handOver(eos);
+    var wider =
+        new Device(
+            "eos",
+            Prefix.parse("192.0.2.2/31"),
+            Platform.EOS,
+            "west",
+            List.of(),
+            eos.sealedSecrets(),
+            true,
+            0,
+            false);
+    handOver(wider);
+
+    assertThat(isRetired("eos")).isFalse();
+  }
+
+  @Test
+  void oneThatLeavesItsRegionNeedsAClose() {
     handOver(ios);
     shard.edit(withAnUpstream("ios", ios, "east"));
 
