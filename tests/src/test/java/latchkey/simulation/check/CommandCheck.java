@@ -8,6 +8,7 @@ import static latchkey.simulation.Invariant.P6_A_RUNNING_SERVER_IS_NEVER_SILENT;
 import static latchkey.simulation.Invariant.P6_NO_LOGIN_REVIVES_A_REVOKED_SHELL;
 import static latchkey.simulation.Invariant.P6_THE_REVOKED_ARE_DENIED;
 
+import java.util.List;
 import latchkey.model.Device;
 import latchkey.simulation.Invariant;
 import latchkey.simulation.world.Attempt;
@@ -132,12 +133,7 @@ record CommandCheck(Judge judge, Names names, Lines lines) {
               || lines.mayBeForgotten(login, denial.endedMs());
       case LOCKED, DEVICE_LOCKED ->
           lines.mayBeMoved(login, denial)
-              || judge.mayBeLocked(
-                  denial.outcome(),
-                  login.principal(),
-                  login.mint().device(),
-                  denial.markIndex(),
-                  denial.endedMs());
+              || judge.mayBeLocked(denial, login.mint(), List.of(denial), denial.markIndex());
       default -> lines.mayBeMoved(login, denial);
     };
   }

@@ -1,5 +1,6 @@
 package latchkey.simulation.check;
 
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,10 +40,30 @@ record Homes(World world) {
 
   /** Whether their home was called lost between these views, so that nothing was handed over. */
   boolean split(String region, Span views) {
+    return splitsIn(views).anyMatch(it -> it.plan().name().equals(region));
+  }
+
+  boolean anySplit(Span views) {
+    return splitsIn(views).findAny().isPresent();
+  }
+
+  /**
+   * Whether the region had its own devices in all these early views and until it was called lost,
+   * and has them back in all the late ones, with no other loss between.
+   */
+  boolean areBackAfterALoss(String region, Span early, Span late) {
+    Set<Region> own = Set.of(Region.ALL.get(world.layout().indexOf(region)));
+    List<Long> splits = splitsIn(early.through(late)).map(Drain::splitAt).distinct().toList();
+    return splits.size() == 1
+        && early.to() < splits.getFirst()
+        && splits.getFirst() <= late.from()
+        && of(region, new Span(early.from(), splits.getFirst() - 1)).equals(own)
+        && of(region, late).equals(own);
+  }
+
+  private Stream<Drain> splitsIn(Span views) {
     return world.history().drains.values().stream()
         .flatMap(it -> it.all().stream())
-        .filter(it -> it.plan().name().equals(region))
-        .map(Drain::splitAt)
-        .anyMatch(views::crosses);
+        .filter(it -> views.crosses(it.splitAt()));
   }
 }

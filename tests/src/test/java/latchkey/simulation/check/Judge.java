@@ -1,5 +1,6 @@
 package latchkey.simulation.check;
 
+import static java.util.stream.Collectors.toCollection;
 import static latchkey.simulation.Invariant.A_CALM_REGION_SERVES;
 import static latchkey.simulation.Invariant.EVERY_REFUSAL_HAS_A_CAUSE;
 import static latchkey.simulation.Invariant.P10_A_FLOOD_STALLS_NO_LOGIN;
@@ -10,6 +11,8 @@ import static latchkey.simulation.check.Checker.SAMPLING_MS;
 import static latchkey.simulation.world.Outcome.DEVICE_LOCKED;
 import static latchkey.simulation.world.Outcome.STALE;
 
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -24,6 +27,7 @@ import latchkey.simulation.world.LockHere;
 import latchkey.simulation.world.Login;
 import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Region;
 import latchkey.simulation.world.World;
 
 /** The rules that every kind of request has in common. */
@@ -204,12 +208,33 @@ record Judge(
     tally.check(EVERY_REFUSAL_HAS_A_CAUSE, cause, () -> attempt + " for " + subject);
   }
 
-  /** Whether a lock on the principal, its key or the device may explain this refusal. */
-  boolean mayBeLocked(Outcome refusal, String principal, Device device, long index, long byMs) {
-    return refusal == DEVICE_LOCKED
-        ? revocations.mayLock(Subject.device(device.name()), index, byMs)
-        : revocations.mayLock(Subject.principal(principal), index, byMs)
-            || revocations.mayLock(Population.keyOf(principal).subject(), index, byMs);
+  /**
+   * Whether a lock on the principal, its key or the device may explain this refusal, which any of
+   * these requests may have earned.
+   */
+  boolean mayBeLocked(
+      Attempt<?> refusal, History.Mint mint, List<? extends Attempt<?>> requests, long index) {
+    String principal = mint.signIn().principal();
+    Stream<Subject> subjects =
+        refusal.outcome() == DEVICE_LOCKED
+            ? Stream.of(Subject.device(mint.device().name()))
+            : Stream.of(Subject.principal(principal), Population.keyOf(principal).subject());
+    Set<Region> concerned = homesOf(mint, views(refusal).to());
+    requests.forEach(it -> concerned.add(it.server().region()));
+    return subjects.anyMatch(
+        it -> revocations.mayLock(it, index, refusal.endedMs(), mayBind(refusal, concerned)));
+  }
+
+  /** The regions that may have kept the token, or anything of a box that has had its record. */
+  private Set<Region> homesOf(History.Mint mint, long index) {
+    Stream<String> ofBoxes =
+        world.history().boxes.stream()
+            .filter(box -> box.names().contains(mint.device().name()))
+            .flatMap(box -> box.records().stream())
+            .map(Device::region);
+    return Stream.concat(Stream.of(mint.holder()), ofBoxes)
+        .flatMap(region -> homes().of(region, new Span(0, index)).stream())
+        .collect(toCollection(HashSet::new));
   }
 
   /** The same for a sign-in. */
@@ -218,13 +243,17 @@ record Judge(
         .anyMatch(it -> revocations.mayLock(it, index, signIn.endedMs(), mayBind(signIn)));
   }
 
-  /** Another region's local lock binds a sign-in only once it is saved, or by way of a drain. */
   Predicate<LockHere> mayBind(Attempt<?> signIn) {
-    long newest = views(signIn).to();
+    return mayBind(signIn, Set.of(signIn.server().region()));
+  }
+
+  /** Another region's local lock binds these only once it is saved, or has followed a device. */
+  private Predicate<LockHere> mayBind(Attempt<?> request, Set<Region> regions) {
+    var locks = new LocalLockCheck(world);
     return lock ->
-        lock.region == signIn.server().region()
-            || lock.isSettledUpTo(newest)
-            || homes().anyDrainBy(newest);
+        lock.isSettledUpTo(views(request).to())
+            || regions.stream()
+                .anyMatch(it -> it == lock.region || locks.mayHaveFollowed(lock, it));
   }
 
   /** The true time at which a correct clock shows this. */

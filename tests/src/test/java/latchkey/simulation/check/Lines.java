@@ -10,6 +10,7 @@ import latchkey.model.Device;
 import latchkey.model.LineKind;
 import latchkey.model.Prefix;
 import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.History;
 import latchkey.simulation.world.Login;
 
 /** Which logins may be on a request's line, and what may have ended each. */
@@ -82,8 +83,17 @@ final class Lines {
     String device = login.mint().device().name();
     Span now = judge.views(request);
     return inventory.ends(device, judge.views(login.mint().attempt()).through(now))
-        || judge.losesItsHome(login.mint(), request)
+        || (judge.losesItsHome(login.mint(), request) && !isHomeAgain(login, now))
         || inventory.in(now).anyMatch(it -> !it.nameAt(request.source()).equals(device));
+  }
+
+  /** A lost region's logins work again once it is undrained, but for retired plain names on IOS. */
+  private boolean isHomeAgain(Login login, Span now) {
+    Span opening = judge.views(login.mint().attempt()).through(judge.redemptionViews(login));
+    return judge.homes().areBackAfterALoss(login.mint().holder(), opening, now)
+        && !(login.hasThePlainName()
+            && hasOwnPorts(login.mint().device())
+            && names.mayLackThePlainName(login, opening.through(now)));
   }
 
   /** Whether a revocation may have ended the login, by hitting it, its name or its port. */
@@ -113,7 +123,38 @@ final class Lines {
         && inventory
             .in(new Span(0, now.to()))
             .map(version -> version.nameAt(address))
-            .anyMatch(name -> !name.isEmpty() && !name.equals(device));
+            .anyMatch(name -> !name.isEmpty() && !name.equals(device))
+        && (!login.hasThePlainName() || mayNotVouch(request) || mayHaveARival(login, request));
+  }
+
+  /** Whether a former record's shard may be silent, or unsure that it still has every line. */
+  private boolean mayNotVouch(Attempt<?> request) {
+    History history = judge.world().history();
+    long byMs = request.endedMs();
+    return !judge
+            .truth()
+            .peace
+            .heldThroughout(request.beganMs() - Conditions.HEAL_MS, byMs + Checker.SAMPLING_MS)
+        || judge.homes().anyDrainBy(judge.views(request).to())
+        || judge.truth().commitMs() > 0
+        || isShortOfRoom()
+        || history.closes.stream().anyMatch(close -> close.listedMs() <= byMs)
+        || history.boxes.stream().anyMatch(box -> new Outages(judge).mayDoubt(box, byMs));
+  }
+
+  /**
+   * Whether a login under an edited record may be on this one's port. One that lost its port to
+   * another leaves only its user's name.
+   */
+  private boolean mayHaveARival(Login login, Attempt<?> request) {
+    List<Login> all =
+        byName.getOrDefault(login.name(), List.of()).stream()
+            .filter(it -> it.firstSentMs() <= request.endedMs())
+            .filter(
+                it -> inventory.hasBeenEdited(it.mint().device().name(), judge.views(request).to()))
+            .toList();
+    return all.stream().anyMatch(it -> !hasOwnPorts(it.mint().device()))
+        || all.stream().map(it -> it.caller().port()).distinct().count() < all.size();
   }
 
   /** On a port of its own, whatever revokes one login denies all that share the port. */

@@ -10,8 +10,9 @@ import static latchkey.simulation.Invariant.P15_THE_LOCALLY_LOCKED_ARE_DENIED;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -82,13 +83,21 @@ final class LocalLockCheck {
   }
 
   /** It may come by way of the third region, after a box or with a drain in either hop. */
-  private boolean mayHaveFollowed(LockHere lock, Region to) {
-    BiPredicate<Region, Region> hop =
-        (giver, taker) ->
-            followsItsBox(lock, giver, taker)
-                || followsADrain(lock, giver.number(), taker.number());
-    return hop.test(lock.region, to)
-        || to.others().stream().anyMatch(by -> hop.test(lock.region, by) && hop.test(by, to));
+  boolean mayHaveFollowed(LockHere lock, Region to) {
+    long sentAt = lock.attempts.stream().mapToLong(Attempt::markIndex).min().orElse(0);
+    return firstPassedAt(lock, lock.region, to, sentAt).isPresent()
+        || to.others().stream()
+            .anyMatch(
+                by ->
+                    firstPassedAt(lock, lock.region, by, sentAt)
+                        .flatMap(at -> firstPassedAt(lock, by, to, at))
+                        .isPresent());
+  }
+
+  private Optional<Long> firstPassedAt(LockHere lock, Region giver, Region taker, long since) {
+    return followsItsBox(lock, giver, taker)
+        ? Optional.of(since)
+        : followsADrain(giver.number(), taker.number(), since);
   }
 
   /**
@@ -106,16 +115,19 @@ final class LocalLockCheck {
   }
 
   /**
-   * By a drain since the lock was sent. A drained region gives its locks to whichever keeps its
-   * devices, and a region that devices leave to their next.
+   * The first view from this one in which a drain passes locks on. A drained region gives its locks
+   * to whichever keeps its devices, and a region that devices leave to their next.
    */
-  private boolean followsADrain(LockHere lock, int giver, int taker) {
-    long sentAt = lock.attempts.stream().mapToLong(Attempt::markIndex).min().orElse(0);
-    Long first = history.drains.floorKey(sentAt);
-    return history.drains.tailMap(first == null ? sentAt : first, true).values().stream()
-        .flatMap(it -> it.all().stream())
-        .filter(it -> it.region() == giver || (it.isMoving() && it.from() == giver))
-        .anyMatch(it -> it.to() == taker || (it.isMoving() && it.from() == taker));
+  private Optional<Long> followsADrain(int giver, int taker, long since) {
+    Long first = history.drains.floorKey(since);
+    return history.drains.tailMap(first == null ? since : first, true).entrySet().stream()
+        .filter(
+            view ->
+                view.getValue().all().stream()
+                    .filter(it -> it.region() == giver || (it.isMoving() && it.from() == giver))
+                    .anyMatch(it -> it.to() == taker || (it.isMoving() && it.from() == taker)))
+        .map(Map.Entry::getKey)
+        .findFirst();
   }
 
   private boolean takesABoxOf(Device record, Move move, Region giver) {

@@ -8,6 +8,7 @@ import static latchkey.simulation.Invariant.THE_PLAIN_NAME_COMES_BACK;
 import static latchkey.simulation.world.Outcome.BARRED;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import latchkey.model.SignIn;
@@ -143,12 +144,7 @@ final class NameCheck {
           switch (lookUp.outcome()) {
             case STALE -> judge.mayBeStale(lookUp, lookUp.endedMs());
             case LOCKED, DEVICE_LOCKED ->
-                judge.mayBeLocked(
-                    lookUp.outcome(),
-                    login.principal(),
-                    login.mint().device(),
-                    views.from(),
-                    lookUp.endedMs());
+                judge.mayBeLocked(lookUp, login.mint(), List.of(lookUp), views.from());
             default ->
                 names.mayBeOutOfUse(login, views)
                     || (login.mint().isStoodIn() && mayHaveEnded(login, lookUp));

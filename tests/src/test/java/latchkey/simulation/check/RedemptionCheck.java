@@ -51,8 +51,9 @@ record RedemptionCheck(
 
   /**
    * A shard cannot tell a token that is gone from one that another region has minted since this one
-   * was called lost. So it refuses none by itself that has been in another region, nor any after it
-   * has lost state beside a drain. That may fail only while more than one member is away.
+   * was called lost. So it refuses by itself none that names another region. Nor does it refuse any
+   * after it has lost state beside a drain, or one that an undrain may have taken to another shard.
+   * That may fail only while more than one member is away.
    */
   private boolean mayNeedAnotherRegionsWord(Attempt<?> copy, Login login, Span since) {
     History.Mint mint = login.mint();
@@ -79,10 +80,17 @@ record RedemptionCheck(
     long expiryMs =
         mint.attempt().endedMs() + judge.world().settings().tokenLifetime().toMillis() + SLACK_MS;
     var life = new Span(since.from(), judge.truth().newestIndex(Math.min(byMs, expiryMs)));
+    int named = mint.attempt().value().token().shard().region();
+    boolean mayBeAbroad =
+        !homes.of(mint.holder(), life).equals(asked)
+            && (named != copy.server().region().number()
+                || homes.anySplit(since)
+                || judge.world().grownLayout().shardsIn(named)
+                    > judge.world().layout().shardsIn(named)
+                || !Feature.RECEIPTS_THAT_FOLLOW.isOnAt(judge.world().firstLevel()));
     return leftBehind
         || (gone
-            && (!homes.of(mint.holder(), life).equals(asked)
-                || (homes.anyDrainBy(since.to()) && outages.hasDoubted(login, byMs))));
+            && (mayBeAbroad || (homes.anyDrainBy(since.to()) && outages.hasDoubted(login, byMs))));
   }
 
   /** An unspent token is kept until it expires, and an accepted one for its receipt's life. */
@@ -170,9 +178,7 @@ record RedemptionCheck(
                   || revocations.mayKill(mint, byMs)
                   || revocations.logoutMs(mint.signIn()) <= byMs;
           case BARRED -> mayBeBarred(login, first);
-          case LOCKED, DEVICE_LOCKED ->
-              judge.mayBeLocked(
-                  first.outcome(), mint.signIn().principal(), mint.device(), known, byMs);
+          case LOCKED, DEVICE_LOCKED -> judge.mayBeLocked(first, mint, senders(login), known);
           default -> false;
         };
     judge.hasCause(first, cause, login);

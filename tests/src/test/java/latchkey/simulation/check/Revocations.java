@@ -237,12 +237,10 @@ final class Revocations {
                         releases(unlock, lock, firstWithSeparateLocks) && unlock.sentMs <= byMs));
   }
 
-  /** By a lock that had been sent by then, and was not released up to this index. */
-  boolean mayLock(Subject subject, long index, long byMs) {
-    return mayLock(subject, index, byMs, _ -> true);
-  }
-
-  /** The same, counting only those local locks. */
+  /**
+   * By a lock that had been sent by then, and was not released up to this index. Of local locks,
+   * only those that count.
+   */
   boolean mayLock(Subject subject, long index, long byMs, Predicate<LockHere> counts) {
     return mayLockLocally(subject, index, byMs, counts)
         || passedTo(subject, index).anyMatch(it -> it.onTheHeir.sentMs <= byMs)

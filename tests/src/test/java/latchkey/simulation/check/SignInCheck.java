@@ -181,12 +181,7 @@ record SignInCheck(Judge judge, History history, Revocations revocations, Tally 
                 judge.moves().since(mint, box, attempt.markIndex(), endedMs).findAny().isPresent();
             case REVOKED -> revocations.mayKill(signIn, endedMs);
             case LOCKED, DEVICE_LOCKED ->
-                judge.mayBeLocked(
-                    attempt.outcome(),
-                    signIn.principal(),
-                    mint.device(),
-                    attempt.markIndex(),
-                    endedMs);
+                judge.mayBeLocked(attempt, mint, List.of(attempt), attempt.markIndex());
             default -> false;
           };
       judge.hasCause(attempt, cause, subject);

@@ -17,6 +17,7 @@ import latchkey.simulation.world.Node;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.World;
+import latchkey.wire.Feature;
 
 /** What no process can see: the conditions of every region, and which marks are due in it. */
 final class Truth {
@@ -40,6 +41,7 @@ final class Truth {
 
   private final World world;
   private final List<Conditions> regions;
+  private final List<Neighbours> neighbours;
   private final Map<Server, Timeline> running = new LinkedHashMap<>();
   private final List<Node> nodes;
 
@@ -59,6 +61,7 @@ final class Truth {
     commit = new Span(0, upgrades ? Long.MAX_VALUE : 0);
     commitMs = upgrades ? Long.MAX_VALUE : 0;
     regions = Region.ALL.stream().map(region -> new Conditions(world, region)).toList();
+    neighbours = Region.ALL.stream().map(it -> new Neighbours(world, it, of(it))).toList();
     world.servers().forEach(server -> running.put(server, new Timeline()));
   }
 
@@ -66,6 +69,9 @@ final class Truth {
     sampleIndexes();
     sampleCuts();
     regions.forEach(Conditions::sample);
+    if (Feature.MARKS_FROM_ANY_SOURCE.isOnAt(world.firstLevel()) || commitMs != Long.MAX_VALUE) {
+      neighbours.forEach(Neighbours::sample);
+    }
     peace.set(world.scheduler().nowMs(), regions.stream().allMatch(Conditions::isAtPeace));
     atMostOneBadMember.set(world.scheduler().nowMs(), hasAtMostOneBadMember());
     running.forEach(
@@ -123,10 +129,12 @@ final class Truth {
         conditions.connected.heldThroughout(fromMs - Conditions.HEAL_MS, toMs)
             ? fromMs
             : conditions.confirming.lastHeldFor(Conditions.HEAL_MS, fromMs) - Checker.SAMPLING_MS;
+    long passedOn = neighbours.get(region.number()).dueIndex(fromMs);
     long due = 0;
     for (Change change : world.history().changes) {
       var saved = change.saved();
-      if (saved != null && saved.endedMs() + DENY_MS <= byMs) {
+      if (saved != null
+          && saved.endedMs() + DENY_MS <= (saved.value().index() <= passedOn ? fromMs : byMs)) {
         due = Math.max(due, saved.value().index());
       }
     }

@@ -26,9 +26,17 @@ record Upgrade(Judge judge) {
             .distinct()
             .anyMatch(
                 it ->
-                    judge.revocations().mayConcern(principal, it, byMs)
+                    mayHaveADeadLogin(principal, it, byMs)
                         || judge.moves().of(it, byMs).findAny().isPresent()
                         || new Outages(judge).mayDoubt(it, byMs));
+  }
+
+  /** A mark bars only the lines that have had a login which it hits. */
+  private boolean mayHaveADeadLogin(String principal, Box box, long byMs) {
+    return judge.world().history().logins.stream()
+        .filter(
+            it -> it.box() == box && it.principal().equals(principal) && it.firstSentMs() <= byMs)
+        .anyMatch(it -> judge.revocations().mayKill(it.mint(), byMs));
   }
 
   /** Whether a login from before the commit may have been barred, or ended afterwards. */
