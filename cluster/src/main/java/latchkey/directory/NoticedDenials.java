@@ -1,8 +1,11 @@
 package latchkey.directory;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -14,6 +17,7 @@ import latchkey.feed.Notice;
 import latchkey.model.Device;
 import latchkey.model.Estate;
 import latchkey.model.Mark;
+import latchkey.model.Marks;
 import latchkey.model.Prefix;
 import latchkey.model.Subject;
 import latchkey.wire.Feature;
@@ -66,9 +70,19 @@ public record NoticedDenials(Knowledge late) {
     // something.
     Stream<String> unseen = touched.regrouped().filter(it -> before.devices().get(it) == null);
     List<Known> accounts = changed(restore.accounts(), Known::account, touched::hasAccount);
+    Set<String> renewed = late.outlook().reenrolled(after).collect(toSet());
+    List<Subject> reenrolled =
+        restore.accounts().stream()
+            .map(Known::name)
+            .filter(renewed::contains)
+            .map(Subject::principal)
+            .toList();
     return new LateDenials(
         late.index(),
-        Restore.lastingMarks(late.outlook().marks(), since).toList(),
+        Stream.concat(
+                Restore.lastingMarks(late.outlook().marks(), since),
+                reenrolled.stream().map(it -> new Mark(Mark.Kind.LOCK, it, 0)))
+            .toList(),
         accounts,
         accounts.stream().filter(it -> it.hash().isEmpty()).map(Known::name).toList(),
         Stream.of(moved.stream(), networks, unseen).flatMap(it -> it).distinct().toList(),
@@ -78,14 +92,15 @@ public record NoticedDenials(Knowledge late) {
         true,
         List.of(),
         Optional.empty(),
-        isExact() ? Optional.of(exactly(notices, after, since)) : Optional.empty());
+        isExact() ? Optional.of(exactly(notices, reenrolled, after, since)) : Optional.empty());
   }
 
   private boolean isExact() {
     return Feature.EXACT_LATE_DENIALS.isOnAt(late.view().level());
   }
 
-  private LateDenials.Exact exactly(List<Notice> notices, long after, long since) {
+  private LateDenials.Exact exactly(
+      List<Notice> notices, List<Subject> reenrolled, long after, long since) {
     Stream<Subject> retired =
         Stream.concat(
                 notices.stream()
@@ -93,7 +108,11 @@ public record NoticedDenials(Knowledge late) {
                     .map(Subject::owner),
                 late.outlook().principalsInDoubt(after).map(Subject::principal))
             .distinct();
-    return LateDenials.Exact.of(late.outlook().marks(), since, retired, late.estate());
+    var exact = LateDenials.Exact.of(late.outlook().marks(), since, retired, late.estate());
+    Stream<Marks.Lock> forEdits =
+        reenrolled.stream().map(it -> new Marks.Lock(it, LockOrigins.AN_EDIT));
+    return new LateDenials.Exact(
+        Stream.concat(exact.locks().stream(), forEdits).toList(), exact.retired(), exact.holders());
   }
 
   /**

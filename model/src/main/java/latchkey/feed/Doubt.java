@@ -10,6 +10,8 @@ record Doubt(Kind kind, String name) {
     /** Some devices have left it. */
     GROUP,
     /** Some of its devices have moved, or have lost a secret. */
-    REGION
+    REGION,
+    /** The engineer's password or code secret was replaced. Only a restore goes by this. */
+    ENROLMENT
   }
 }

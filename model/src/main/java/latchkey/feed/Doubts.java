@@ -33,7 +33,10 @@ final class Doubts {
     more.forEach(it -> next.put(it, index));
     return new Doubts(
         next.done(),
-        anyOnDevices || more.stream().anyMatch(it -> it.kind() != Doubt.Kind.PRINCIPAL));
+        anyOnDevices
+            || more.stream()
+                .anyMatch(
+                    it -> it.kind() != Doubt.Kind.PRINCIPAL && it.kind() != Doubt.Kind.ENROLMENT));
   }
 
   boolean areAnyOnDevices() {

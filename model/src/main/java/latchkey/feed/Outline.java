@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -16,8 +17,10 @@ import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Estate;
 import latchkey.model.Grant;
+import latchkey.model.Mark;
 import latchkey.model.Prefix;
 import latchkey.model.Principal;
+import latchkey.model.Subject;
 import latchkey.wire.Codec;
 import latchkey.wire.Since;
 import org.jspecify.annotations.Nullable;
@@ -52,12 +55,28 @@ record Outline(List<Notice> notices, List<Doubt> doubts) {
                 notice.regrouped(),
                 notice.moved(),
                 notice.taken())),
-        List.of());
+        replacedEnrolments(notice));
+  }
+
+  /** A first enrolment ends nothing, and so has no mark. */
+  private static List<Doubt> replacedEnrolments(Notice notice) {
+    if (notice.rules().isEmpty()) {
+      return List.of();
+    }
+    var marked = new HashSet<>(Mark.revokedBy(notice.marks()));
+    var doubts = new ArrayList<Doubt>();
+    for (Edit edit : notice.rules()) {
+      if (edit instanceof Edit.PutEnrolment(String name, _)
+          && marked.contains(Subject.principal(name))) {
+        doubts.add(new Doubt(Doubt.Kind.ENROLMENT, name));
+      }
+    }
+    return doubts;
   }
 
   /** What this notice takes from that estate, and the few gifts that may make up for it. */
   static Outline lossesOf(Notice notice, Estate before) {
-    Set<Doubt> doubts = new LinkedHashSet<>();
+    Set<Doubt> doubts = new LinkedHashSet<>(replacedEnrolments(notice));
     Function<String, @Nullable Device> named = before.devices()::get;
     List<Notice.Groups> leaving = only(notice.regrouped(), it -> !left(it, before).isEmpty());
     List<Notice.Groups> rekeyed = only(notice.regrouped(), it -> !it.sealedSecrets().isEmpty());

@@ -146,13 +146,22 @@ public final class Outlook {
 
   /** The principals that changes after this index have put in doubt. */
   public Stream<String> principalsInDoubt(long index) {
+    return namesInDoubt(Doubt.Kind.PRINCIPAL, index);
+  }
+
+  /** The engineers that such changes have enrolled anew, where an outline does not say how. */
+  public Stream<String> reenrolled(long index) {
+    return namesInDoubt(Doubt.Kind.ENROLMENT, index);
+  }
+
+  private Stream<String> namesInDoubt(Doubt.Kind kind, long index) {
     return outlinesAfter(index)
         .flatMap(it -> it.outline().doubts().stream())
-        .filter(it -> it.kind() == Doubt.Kind.PRINCIPAL)
+        .filter(it -> it.kind() == kind)
         .map(Doubt::name);
   }
 
-  /** The same for the view's devices. */
+  /** The view's devices that changes after this index have put in doubt. */
   public Stream<String> devicesInDoubt(long index, View view) {
     Doubts all = doubts;
     if (all == null || !all.areAnyOnDevices()) {

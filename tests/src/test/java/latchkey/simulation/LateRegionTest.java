@@ -381,6 +381,19 @@ class LateRegionTest {
     assertThat(west.tryMint(west.signIn(BACKUP), replaced)).isEqualTo(MINTED);
   }
 
+  @KnownIssue
+  @Test
+  void anotherRegionsServerMintsAndLogsInForAnUneditedDevice() {
+    var signIn = east.signIn(BACKUP);
+    world.witness(WEST).forEach(it -> it.machine().setLosesBulk(_ -> true));
+    setRate(250);
+    ImagesTest.saveABulkyEdit(world, EAST, 0);
+    world.runFor(ofSeconds(5));
+    Shell shell = west.connect(signIn, ROUTER);
+
+    assertThat(List.of(east.tryMint(signIn, ROUTER), east.redeem(shell))).allMatch(Outcome::isYes);
+  }
+
   /** Gives a backup from before the change. */
   private Backup.Contents cutWithTheSwitchInDoubt() {
     regroup("site-a", SWITCH);

@@ -19,6 +19,7 @@ import latchkey.feed.Notices;
 import latchkey.feed.Page;
 import latchkey.model.Device;
 import latchkey.model.Edit;
+import latchkey.model.Enrolment;
 import latchkey.model.Estate;
 import latchkey.model.Grant;
 import latchkey.model.LocalLocks;
@@ -138,6 +139,23 @@ class OutlinesTest {
                 .addTo(restored, restored.index(), new LockOrigins()))
         .hasSize(10)
         .contains("retire the plain names of principal:person-0");
+  }
+
+  @Test
+  void andLocksAnEngineerWhosePasswordWasReplaced() {
+    behind.jumpTo(directory.view());
+    Enrolment old =
+        directory.view().estate().accounts().get(Population.ALICE).enrolment().orElseThrow();
+    var next =
+        new Enrolment(old.passwordHash(), old.sealedCodeSecret(), old.version() + 1, old.inviter());
+    edit(Stream.of(new Edit.PutEnrolment(Population.ALICE, next), person(1), enrolment(1)));
+
+    Mirror restored = copyOf(outlined());
+
+    assertThat(
+            new NoticedDenials(restored.knowledge(LocalLocks.NONE))
+                .addTo(restored, restored.index(), new LockOrigins()))
+        .containsExactly("lock principal:" + Population.ALICE);
   }
 
   @Test
