@@ -6,11 +6,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import latchkey.audit.Channel;
 import latchkey.audit.Copies;
 import latchkey.audit.Extent;
@@ -35,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class MemberAudit {
   private static final long FILE_BYTES = 128 << 20;
   private static final long TIME_GAP_MS = 500;
+
+  /** Far less than a writer takes before it refuses. */
+  private static final int MOST_QUEUED = 10_000;
 
   private record Own(Shelf shelf, Loop loop) {}
 
@@ -73,13 +78,22 @@ final class MemberAudit {
     try (var writer =
         new AuditWriter(
             node.id(), Platforms.NONE, log.loop(), log.shelf()::keep, () -> Health.Room.OK, null)) {
-      for (String what : details) {
-        writer.recordVital(event, "operator", operator, "detail", what).join();
-      }
+      recordIn(writer, event, operator, details);
     } catch (IOException | CompletionException e) {
       String why =
           "cannot write the audit log in " + node.config.auditDir() + ": " + e.getMessage();
       throw new UncheckedIOException(new IOException(why, e));
+    }
+  }
+
+  /** They are only in memory until then, so many share one sync. */
+  static void recordIn(AuditWriter writer, String event, String operator, List<String> details) {
+    for (List<String> some : details.stream().gather(Gatherers.windowFixed(MOST_QUEUED)).toList()) {
+      CompletableFuture.allOf(
+              some.stream()
+                  .map(what -> writer.recordVital(event, "operator", operator, "detail", what))
+                  .toArray(CompletableFuture<?>[]::new))
+          .join();
     }
   }
 

@@ -1,5 +1,6 @@
 package latchkey.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.ACCEPTED;
 import static latchkey.simulation.world.Outcome.ALREADY_USED;
@@ -35,6 +36,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import latchkey.consensus.Position;
 import latchkey.consensus.Promise;
+import latchkey.directory.AuditedDenials;
+import latchkey.directory.DirectoryClient;
 import latchkey.feed.Backup;
 import latchkey.feed.Eras;
 import latchkey.feed.View;
@@ -67,7 +70,9 @@ import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 import latchkey.tacacs.Caller;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Feature;
+import org.junit.jupiter.api.Test;
 
 /** All three of the directory's disks are lost, and it is restored from a backup (P1, P3, P5). */
 class LostDirectoryTest {
@@ -573,6 +578,29 @@ class LostDirectoryTest {
         .singleElement()
         .matches(key -> west.server().signIn(key).await() == SIGNED_IN)
         .matches(key -> west.server().view().estate().isAdmin(key.subject().principal()));
+  }
+
+  /** Only the leader that proposed a step writes its record, and only from memory. */
+  @KnownIssue
+  @Test
+  void aStepAfterAnOverrideIsAuditedThoughItsLeaderDies() {
+    var world = World.threeRegions(1);
+    loseByAnOverride(world, () -> {});
+    world.runFor(ofSeconds(10));
+    Member leader = world.leaderOf(world.directory());
+    Region home = leader.region();
+    Client client = world.region(home);
+    home.others().forEach(far -> world.network().setExtraDelay(far.number(), home.number(), 300));
+    var lock = new Mark(Mark.Kind.LOCK, Subject.principal(BOB), 0);
+    new DirectoryClient(client.server().around())
+        .deny(new AuditedDenials(0, 0, List.of(lock), List.of(), List.of(), false));
+    world.runFor(ofMillis(200));
+    leader.kill();
+    home.others().forEach(far -> world.network().setExtraDelay(far.number(), home.number(), 0));
+    world.runUntil(() -> client.server().view().marks().lockOn(lock.subject()) != 0);
+    world.runFor(ofSeconds(10));
+
+    assertThat(lateDenials(world)).contains("lock principal:" + BOB);
   }
 
   /** The directory goes back to the one disk of the west, as it was before the changes. */
