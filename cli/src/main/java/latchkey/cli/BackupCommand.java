@@ -92,13 +92,18 @@ final class BackupCommand implements Callable<Integer> {
           "%s is a backup of cluster %s, so it is not replaced. Name another file"
               .formatted(file, Terminal.oneLine(old.cluster())));
     }
-    if (old.index() > fresh.index()) {
-      throw new IOException(
-          "%s is at index %d and the server only at %d, so it is not replaced. The server's region may be cut off: ask another one, or name another file"
-              .formatted(file, old.index(), fresh.index()));
-    }
+    requireAsFar(file, old.index(), fresh.index());
+    requireAsFar(file, old.newest(), fresh.newest());
     DurableFile.rename(draft, file);
     return fresh;
+  }
+
+  private static void requireAsFar(Path file, long old, long fresh) throws IOException {
+    if (old > fresh) {
+      throw new IOException(
+          "%s is at index %d and the server only at %d, so it is not replaced. The server's region may be cut off: ask another one, or name another file"
+              .formatted(file, old, fresh));
+    }
   }
 
   private static Optional<Backup.Heading> wholeBackupIn(Path file) {

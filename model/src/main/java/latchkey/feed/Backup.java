@@ -38,12 +38,16 @@ public final class Backup {
    * What anyone may read of a backup.
    *
    * @param timeMs it holds every change that was saved before this time
-   * @param noticed whether it also holds the notices or outlines of some later changes
+   * @param reach it also holds the notices or outlines of the changes up to this index; or 0
    */
-  public record Heading(
-      String cluster, long index, long timeMs, int parts, @Since(6) boolean noticed) {
+  public record Heading(String cluster, long index, long timeMs, int parts, @Since(6) long reach) {
+    /** It denies what every change up to this index took away. */
+    public long newest() {
+      return Math.max(index, reach);
+    }
+
     private int frames() {
-      return noticed ? parts + 1 : parts;
+      return reach != 0 ? parts + 1 : parts;
     }
   }
 
@@ -85,7 +89,9 @@ public final class Backup {
     boolean noticed = !known.isWhole() && Feature.NOTICES_EVERYWHERE.isOnAt(view.level());
     head =
         new Head(
-            view.level(), new Heading(cluster, view.index(), timeMs, image.partCount(), noticed));
+            view.level(),
+            new Heading(
+                cluster, view.index(), timeMs, image.partCount(), noticed ? known.index() : 0));
   }
 
   public Heading heading() {

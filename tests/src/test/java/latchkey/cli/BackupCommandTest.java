@@ -7,12 +7,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import latchkey.feed.Backup;
+import latchkey.feed.Mirror;
+import latchkey.feed.Notice;
+import latchkey.feed.Page;
 import latchkey.feed.View;
 import latchkey.model.Estate;
+import latchkey.model.LocalLocks;
+import latchkey.model.Mark;
 import latchkey.model.Marks;
+import latchkey.model.Subject;
 import latchkey.simulation.world.Population;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
@@ -44,9 +51,30 @@ class BackupCommandTest {
     assertThat(BackupCommand.replace(file, backup("whole", "ours", 4)).index()).isEqualTo(4);
   }
 
+  @Test
+  void oneWithALockThatCameAheadIsKeptUntilAnotherReachesIt() throws IOException {
+    var late = new Mirror();
+    late.jumpTo(viewAt(5));
+    var lock = new Mark(Mark.Kind.LOCK, Subject.principal("thief"), 0);
+    var notice = new Notice(9, List.of(lock), List.of(), List.of(), List.of(), List.of());
+    late.accept(new Page.Ahead(5, 9, 0, List.of(notice)));
+    Path file =
+        write("file", new Backup(late.knowledge(LocalLocks.NONE), "ours", 1, Population.KEYRING));
+
+    assertThatThrownBy(() -> BackupCommand.replace(file, backup("between", "ours", 8)))
+        .hasMessageContaining("is at index 9 and the server only at 8");
+    assertThat(BackupCommand.replace(file, backup("level", "ours", 9)).index()).isEqualTo(9);
+  }
+
+  private static View viewAt(long index) {
+    return new View(index, Level.NEWEST, Estate.EMPTY, Marks.NONE, Map.of());
+  }
+
   private Path backup(String name, String cluster, long index) throws IOException {
-    var view = new View(index, Level.NEWEST, Estate.EMPTY, Marks.NONE, Map.of());
-    var backup = new Backup(view, cluster, 1, Population.KEYRING);
+    return write(name, new Backup(viewAt(index), cluster, 1, Population.KEYRING));
+  }
+
+  private Path write(String name, Backup backup) throws IOException {
     try (var out = Files.newOutputStream(dir.resolve(name))) {
       Backup.write(IntStream.range(0, backup.pieceCount()).mapToObj(backup::piece).iterator(), out);
     }
