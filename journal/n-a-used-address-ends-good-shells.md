@@ -40,6 +40,11 @@ A closed port is now kept like an expired line, and any close of the user's or t
 The same tester found that the note of a replaced login barred its user's old password, once the device had an upstream. These notes now have a kind of their own, which only this question reads (`FormerLinesTest`).
 `logins` shows a shell as live even where this denies it, since its shard cannot tell.
 
+## Third pass
+
+A model tester of devices found that such a note denied the moved box's own shells on every other port, after one lost stop. The question is put to the box's own record too, and the note has no port.
+A record's own note now counts only if it is back at an address that it had before, since nowhere else can its shell have stayed. Keeping the port would also narrow another record's note, but closes find notes by their exact line, and that was not built. Test: `FormerLinesTest`.
+
 ## Tests
 
 `TakenAddressTest`, `LoginRightsTest.norDoesALoginOnTheSamePortOfTheFormerRecordsNewBoxHideThatShell` and `faults/denial-ios-box-loses-its-shells-at-a-used-address.py`.

@@ -28,8 +28,20 @@ The model fixer of that denial found two permits by reading, both from the move 
 | A box is [revoked under a record of its own](k109-a-box-returns-to-its-network.md), and returns. Its network is narrowed to it, and it sends a record. The revoked shell runs | The mark is kept by address, and was looked up only for a line that names its box | It is looked up for each network that the box has been in |
 | An IOS network is narrowed to one box, and then moves to another of its boxes. A logged-out shell there runs on the first box's login | Only another *record* at the address put a port in doubt | The record's own former network does too |
 
+## Third pass
+
+The tester of devices then showed that no look back is enough. A box is renumbered, and its record changes between a host and a network on the way. A port then has two entries, and after one more edit the older one let a logged-out shell run.
+
+| The last edit | Fix |
+|---|---|
+| Leaves the box where it is, so both entries can be found | The port is judged by its newest login |
+| Takes the box back, so only the older entry can be found | A login at an address that its record has taken ends the port's older logins at addresses that it has left |
+
+The tester's fix was the first alone. Dropping the older entry would have done for both, but it is listed, and may be the only sign of a shell that stayed behind.
+
 ## What it costs
 
+An IOS network that is narrowed to one box and widened again loses its other boxes' shells on each port that their user took on that box meanwhile.
 A line that is unknown costs a look-up for each former prefix. An IOS shell is denied if its record is narrowed to its box and then moves within the old network, unless a record for its line came in between. To spare it, the question about former ports would have to leave out the entry that was judged, and that was not built.
 
 ## Tests

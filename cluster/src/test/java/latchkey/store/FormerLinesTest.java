@@ -12,10 +12,24 @@ import latchkey.model.Upstream;
 import latchkey.store.Shard.Session;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What is noted of a shell that a record may have left behind at its former address. */
 class FormerLinesTest {
   private final Shard shard = new Shard(Level.NEWEST);
+
+  @ParameterizedTest
+  @CsvSource({"192.0.2.5, NO_LOGIN", "192.0.2.1, BARRED"})
+  void itCountsForItsOwnRecordOnlyAtAnAddressThatThisHadBefore(String last, Refusal expected) {
+    shard.logIn("alice", shard.put("ios", "192.0.2.1", Platform.IOS)).start();
+    Session later = shard.logIn("alice", shard.put("ios", "192.0.2.9", Platform.IOS));
+    shard.put("ios", last, Platform.IOS);
+
+    var answer = (LineSummary) shard.state.apply(new StoreCommand.InspectPort(later.line, "ios"));
+
+    assertThat(answer.refusal()).contains(expected);
+  }
 
   @Test
   void itBarsNoOldPasswordAtTheNewOne() {

@@ -88,6 +88,41 @@ class FormerPrefixesTest {
     assertThat(ended.movedTo(put("2", Platform.IOS)).command()).isPresent();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1, 8/30, 9, 9, true",
+    "1, 0/30, 2, 2, true",
+    "0/30, 9, 9, 0/30, false",
+    "1, 8/30, 9, 1, false",
+    "0/30, 8/30, 9, 0/30, false"
+  })
+  void aPortsOlderLoginAtAnotherAddressUndoesNoLogout(
+      String first, String second, int box, String third, boolean keepsItsLogin) {
+    shard.logIn("alice", put(first, Platform.IOS)).start().stop();
+    shard.runFor(1000);
+    shard.boxInNetwork = NET + box;
+    Session shell = shard.logIn("alice", put(second, Platform.IOS)).start();
+    shard.boxInNetwork = NET + 1;
+    shell.movedTo(put(third, Platform.IOS));
+    assertThat(shell.command().isEmpty()).isEqualTo(keepsItsLogin);
+
+    shard.logOut(shell.signIn);
+
+    assertThat(shell.command()).isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0/29", "0/29, 4/30"})
+  void aLoginOnAnotherBoxsPortEndsNoShellThatCannotHaveMovedThere(String first, String second) {
+    Session shell = shard.logIn("alice", put(first, Platform.IOS));
+    shard.boxInNetwork = NET + 5;
+    shard.logIn("alice", put(second, Platform.IOS));
+
+    shard.boxInNetwork = NET + 1;
+
+    assertThat(shell.movedTo(put("0/29", Platform.IOS)).command()).isEmpty();
+  }
+
   /** The box goes wherever its record is a host. */
   private Device follow(Session shell, String prefixes, Platform platform) {
     for (String prefix : prefixes.split(" ", -1)) {

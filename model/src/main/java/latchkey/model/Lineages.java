@@ -199,6 +199,17 @@ public record Lineages(
     return null;
   }
 
+  /**
+   * The address that the record had when it was last a host, if it has had another prefix since.
+   */
+  public Optional<Prefix> formerHostOf(String device) {
+    Lineage.Origin left = lastRenumbering(device);
+    while (left != null && !left.from().place().prefix().isHost()) {
+      left = lastRenumbering(whole(left.from()));
+    }
+    return Optional.ofNullable(left).map(it -> it.from().place().prefix());
+  }
+
   /** The address that a box had while its record had this prefix. */
   public record Stay(Prefix record, Prefix box) {}
 

@@ -1,8 +1,16 @@
 package latchkey.store.logins;
 
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import latchkey.model.Device;
+import latchkey.model.Estate;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
+import latchkey.model.Lineage;
+import latchkey.model.Place;
+import latchkey.model.Prefix;
 import latchkey.wire.Feature;
 
 /** What a shard knows of shells that a record may have left behind at a former address. */
@@ -22,6 +30,8 @@ public record FormerLines(LoginBook book, Judge judge) {
         || judge.closeSaw(port.onDevice(device)) != 0
         || Stream.of(port.user(), "")
             .flatMap(user -> Note.linesOf(device, user))
+            .filter(
+                line -> !line.equals(Note.leftBehind(port.device(), port.user())) || isBack(port))
             .map(line -> table.get(Note.class, line))
             .anyMatch(note -> note != null && !judge.isClosed(note));
   }
@@ -43,6 +53,59 @@ public record FormerLines(LoginBook book, Judge judge) {
         note(before, row);
       }
     }
+  }
+
+  /** Whether the line's record has had one of its present addresses before. */
+  private boolean isBack(Line line) {
+    Estate estate = judge.view().estate();
+    Device device = estate.devices().get(line.device());
+    Lineage heir = estate.lineages().of(line.device());
+    return device == null
+        || heir == null
+        || estate
+            .lineages()
+            .placesLeftSince(heir, -1)
+            .filter(place -> place.name().equals(device.name()))
+            .map(Place::prefix)
+            .anyMatch(
+                left ->
+                    device.addresses().stream()
+                        .anyMatch(it -> it.contains(left) || left.contains(it)));
+  }
+
+  /**
+   * A new login's box may have come with its record, from an address that is no longer that one's.
+   * If both went back, the new shell would run on the port's older logins there.
+   */
+  void endThoseAtFormerAddresses(Line port) {
+    Estate estate = judge.view().estate();
+    Device device = estate.devices().get(port.device());
+    if (device == null
+        || estate.lineages().lastRenumbering(port.device()) == null
+        || !Feature.FINAL_ENDINGS.isOnAt(judge.view().level())) {
+      return;
+    }
+    long movedAt = judge.view().names().movedAt(port);
+    long nowMs = judge.nowMs();
+    Predicate<Row> ends = row -> row.terms().index() < movedAt && row.terms().untilMs() > nowMs;
+    for (LineLog log : book.table().linesOf(port.device(), port.user(), false)) {
+      Line other = log.line();
+      if (!other.equals(port)
+          && other.onBox("").equals(port.onBox(""))
+          && log.rows().stream().anyMatch(ends)
+          && addressOf(other).filter(device.prefix()::contains).isEmpty()) {
+        List<Row> rows =
+            log.rows().stream().map(row -> ends.test(row) ? row.endedBy(nowMs) : row).toList();
+        book.keep(log.with(rows, log.sessions()), nowMs);
+      }
+    }
+  }
+
+  /** For a line that is of a network, or whose record has since become one. */
+  private Optional<Prefix> addressOf(Line line) {
+    return line.box().isEmpty()
+        ? judge.view().estate().lineages().formerHostOf(line.device())
+        : Optional.of(Prefix.parse(line.box()));
   }
 
   /** The line is being dropped for lack of room. */

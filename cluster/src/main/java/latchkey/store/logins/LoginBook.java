@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard's logins: what opens them, and what a command on their line is told. */
 public final class LoginBook {
+  private static final Comparator<LineLog> BY_NEWEST_LOGIN =
+      Comparator.comparingLong(log -> log.newest(Row.Terms::atMs));
+
   private final Mirror mirror;
   private final EntryTable table = new EntryTable();
 
@@ -63,9 +66,13 @@ public final class LoginBook {
   public Judge.Verdict verdict(Line asked, View by, long nowMs) {
     Line line = kept(asked);
     LineLog log = table.get(LineLog.class, line);
-    if (log == null) {
-      log = underItsFormerPrefix(line);
-      log = log != null && Feature.FINAL_ENDINGS.isOnAt(mirror.level()) ? log.on(line) : log;
+    boolean followsBoxes = Feature.FINAL_ENDINGS.isOnAt(mirror.level());
+    if (log == null || (followsBoxes && line.kind() == LineKind.OWN_PORT)) {
+      LineLog former = underItsFormerPrefix(line);
+      // A port is its newest login's, whichever prefix its record had then.
+      if (former != null && (log == null || BY_NEWEST_LOGIN.compare(former, log) > 0)) {
+        log = followsBoxes ? former.on(line) : former;
+      }
     }
     return log == null
         ? Judge.Verdict.NO_LOGIN
@@ -101,7 +108,9 @@ public final class LoginBook {
     long index = mirror.index();
     if (line.kind() == LineKind.OWN_PORT) {
       LineLog left = leftBeside(log, opening.mint());
-      new FormerLines(this, judge).noteReplaced(log, left);
+      var former = new FormerLines(this, judge);
+      former.noteReplaced(log, left);
+      former.endThoseAtFormerAddresses(line);
       log = left;
       if (mayBeBesideAnUnseenLogin(line, opening.mint())) {
         log = log.asSureIn(LineLog.IN_DOUBT);
@@ -454,7 +463,7 @@ public final class LoginBook {
         .limit(Feature.FINAL_ENDINGS.isOnAt(mirror.level()) ? Long.MAX_VALUE : 1)
         .map(it -> line.onBox(it.record().isHost() ? "" : it.box().toString()))
         .flatMap(it -> Stream.ofNullable(table.get(LineLog.class, it)))
-        .findFirst()
+        .max(BY_NEWEST_LOGIN)
         .map(log -> log.asSureIn(LineLog.IN_DOUBT))
         .orElse(null);
   }
