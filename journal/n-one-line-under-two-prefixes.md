@@ -39,6 +39,8 @@ The tester of devices then showed that no look back is enough. A box is renumber
 
 The tester's fix was the first alone. Dropping the older entry would have done for both, but it is listed, and may be the only sign of a shell that stayed behind.
 
+A model tester of the second pass found a permit that it had brought. A network was narrowed to .1, moved to .9 and widened again. The box at .9 was then read from the entry of .1, where another box had since logged in. An address is now passed over once the record has covered it again beside the box.
+
 ## What it costs
 
 An IOS network that is narrowed to one box and widened again loses its other boxes' shells on each port that their user took on that box meanwhile.

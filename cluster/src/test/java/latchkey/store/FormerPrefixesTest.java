@@ -123,6 +123,28 @@ class FormerPrefixesTest {
     assertThat(shell.movedTo(put("0/29", Platform.IOS)).command()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0/24", "0/24 9"})
+  void aBoxGetsNoRightsFromAnotherThatCameToItsFormerAddress(String later) {
+    put("0/24", Platform.IOS);
+    put("1", Platform.IOS);
+    put("9", Platform.IOS);
+    Device network = put("0/24", Platform.IOS);
+    shard.boxInNetwork = NET + 9;
+    Session ended = shard.logIn("alice", network);
+    shard.logOut(ended.signIn);
+    shard.runFor(1000);
+    shard.boxInNetwork = NET + 1;
+    Session newcomer = shard.logIn("alice", network);
+    shard.boxInNetwork = NET + 9;
+
+    follow(ended, later, Platform.IOS);
+
+    assertThat(ended.command()).isPresent();
+    assertThat(shard.logIn("alice", ended.device).command()).isEmpty();
+    assertThat(newcomer.command().isEmpty()).isEqualTo(!ended.device.prefix().isHost());
+  }
+
   /** The box goes wherever its record is a host. */
   private Device follow(Session shell, String prefixes, Platform platform) {
     for (String prefix : prefixes.split(" ", -1)) {

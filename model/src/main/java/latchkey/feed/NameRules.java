@@ -296,7 +296,7 @@ public final class NameRules {
     }
     Prefix address = line.box().isEmpty() ? place.prefix() : Prefix.parse(line.box());
     return view.estate().lineages().staysOf(line).stream()
-        .anyMatch(it -> it.record().contains(address) && !it.box().equals(address));
+        .anyMatch(it -> it.hasAnotherBoxAt(address));
   }
 
   private boolean hasCrossed(String device) {

@@ -210,8 +210,17 @@ public record Lineages(
     return Optional.ofNullable(left).map(it -> it.from().place().prefix());
   }
 
-  /** The address that a box had while its record had this prefix. */
-  public record Stay(Prefix record, Prefix box) {}
+  /**
+   * The address that a box had while its record had this prefix.
+   *
+   * @param mayBeAnothers the record has since been a network with that address, while the box was
+   *     at a different one
+   */
+  public record Stay(Prefix record, Prefix box, boolean mayBeAnothers) {
+    public boolean hasAnotherBoxAt(Prefix address) {
+      return record.contains(address) && !box.equals(address);
+    }
+  }
 
   /**
    * Where the line's box was under the former prefixes of its record, the newest first. A box moves
@@ -226,15 +235,19 @@ public record Lineages(
     }
     Prefix later = heir.place().prefix();
     Prefix box = line.box().isEmpty() ? later : Prefix.parse(line.box());
+    stays.add(new Stay(later, box, false));
     for (; left != null && later.contains(box); left = lastRenumbering(whole(left.from()))) {
       Prefix former = left.from().place().prefix();
       box = former.isHost() && later.isHost() ? former : box;
       if (former.contains(box)) {
-        stays.add(new Stay(former, box));
+        Prefix there = box;
+        boolean reused =
+            !former.isHost() && stays.stream().anyMatch(it -> it.hasAnotherBoxAt(there));
+        stays.add(new Stay(former, box, reused));
       }
       later = former;
     }
-    return stays;
+    return stays.subList(1, stays.size());
   }
 
   /** The name of the earliest record that is known to have had this address of the device's. */

@@ -461,6 +461,7 @@ public final class LoginBook {
     }
     return estate.lineages().staysOf(line).stream()
         .limit(Feature.FINAL_ENDINGS.isOnAt(mirror.level()) ? Long.MAX_VALUE : 1)
+        .filter(it -> !it.mayBeAnothers())
         .map(it -> line.onBox(it.record().isHost() ? "" : it.box().toString()))
         .flatMap(it -> Stream.ofNullable(table.get(LineLog.class, it)))
         .max(BY_NEWEST_LOGIN)
