@@ -48,10 +48,18 @@ A server kept what it had fetched for a silent witness only in memory. It now al
 | Fault | Cause | Cure |
 |---|---|---|
 | With the members down, a mark behind a flood was missed if the server had restarted, or had last heard of a cut | A server began to look out only after its witness's first answer, and took outlines only if the last one said that the region was connected | It looks out from 4 s after its start. After a cut it takes outlines from a member that has answered for 6.5 s |
-| A grant that was renamed in a large change gave no role in the cut | The outline kept the removal, and left the new grant out | It keeps up to 100 gifts of each kind, and every new grant beside a removal |
-| One job's steady stream of marks stopped everybody after a stall | Each small outline told its marks whole, and they used up the 32 KiB | After 8 KiB they name only the owners, about once a second. That lasts for some minutes |
+| A grant that was renamed in a large change gave no role in the cut | The outline kept the removal, and left the new grant out | It keeps up to 100 gifts of each kind. Of more new grants, it keeps those that give a removed one's role to the same principals |
+| One job's steady stream of marks stopped everybody after a stall | Each small outline told its marks whole, and they used up the 32 KiB | The last 20 KiB are for terse outlines, which tell 20 marks at most, and no gift of a large change. That lasts for about two minutes |
 
 The first cure was not enough for [a server with no snapshot](n-a-server-with-no-snapshot-fetches-nothing.md). A reader also saw that [restores dropped the doubts](n-a-restore-drops-an-outlines-doubts.md).
+
+The next tester found three faults in our first cures, within 20 minutes of their landing.
+
+| Fault | Cause | Cure |
+|---|---|---|
+| 2,500 new grants beside one removal stopped a stalled region | Any removal kept every new grant | The bound above. A stream of smaller changes could do the same, so terse outlines have no such gifts |
+| The owner of one revoked token was refused | A terse outline told no mark whole | It tells 20 |
+| A stalled region was told up to 0.75 s too late that it owed a change | Terse outlines were sent less often, to last longer | They are not |
 
 ## What cannot be decided
 
@@ -61,7 +69,7 @@ The first cure was not enough for [a server with no snapshot](n-a-server-with-no
 ## Cost
 
 - A principal in doubt loses its good shells too, until the marks come. In a cut that is until the heal.
-- While an outline binds, a device with `no_fallback` gets FAIL and not ERROR for an undecided command. A device may lack a role that it has through a group which it has just joined together with over 100 others.
+- While an outline binds, a device with `no_fallback` gets FAIL and not ERROR for an undecided command. A device may lack a role that it has through a group which it has just joined together with over 100 others. So may a principal, and so may those of a change that replaces over 100 grants.
 - A cut leaves up to 64 KiB waiting for each member, where it left 32.
 
 **Tests.** `LateRegionTest`, `OutlinesTest`, `LeaseEndsTest.andIfTheMembersWereDownAndTheServersRestart`, and `faults/revocation-late-region-misses-a-mark-behind-a-flood.py`.

@@ -40,10 +40,8 @@ public final class SilentRegions {
    */
   private static final int MOST_BYTES = 32 << 10;
 
-  /** With less left, outlines are terse and rarer, or a steady stream of marks would use it up. */
-  private static final int RESERVE_BYTES = 24 << 10;
-
-  private static final long TERSE_PERIOD_MS = 750;
+  /** Only terse outlines may use this, or a steady stream of marks or gifts would leave nothing. */
+  private static final int RESERVE_BYTES = 20 << 10;
 
   /** A change that cannot even be outlined is owed once it is this old (P6). */
   private static final long DUE_MS = 1750;
@@ -168,9 +166,10 @@ public final class SilentRegions {
         }
       }
       if (form == Form.OUTLINES && sentTo < mirror.index()) {
-        boolean terse = bytesLeft < RESERVE_BYTES;
-        Page.Outlined outline = notices.outlineAfter(sentTo, mirror.level(), terse);
-        sendFromMs = terse ? loop.monotonicMs() + TERSE_PERIOD_MS : sendFromMs;
+        Page.Outlined outline = notices.outlineAfter(sentTo, mirror.level());
+        if (bytesLeft - outline.deflated().length < RESERVE_BYTES) {
+          outline = notices.outlineAfter(sentTo, mirror.level(), true);
+        }
         if (!send(outline, outline.reach(), outline.reach())) {
           form = Form.THE_INDEX;
           sendFromMs = loop.monotonicMs() + DUE_MS;

@@ -39,12 +39,19 @@ public final class Notices {
    * @param notice null if it is too long
    * @param losses its {@link Outline#lossesOf}, or null if it has only marks, or its level no
    *     outlines
+   * @param bareLosses the same without any gift
    */
-  private record Kept(long chain, long saved, byte @Nullable [] notice, byte @Nullable [] losses) {
+  private record Kept(
+      long chain,
+      long saved,
+      byte @Nullable [] notice,
+      byte @Nullable [] losses,
+      byte @Nullable [] bareLosses) {
     int bytes() {
       return BYTES_PER_NOTICE
           + (notice == null ? 0 : notice.length)
-          + (losses == null ? 0 : losses.length);
+          + (losses == null ? 0 : losses.length)
+          + (bareLosses == null ? 0 : bareLosses.length);
     }
   }
 
@@ -99,7 +106,7 @@ public final class Notices {
     return outlineAfter(index, level, false);
   }
 
-  /** The same. A terse one names no sign-in or token, but only their owners. */
+  /** The same. A terse one has few sign-ins and tokens, and the gifts of small changes alone. */
   public Page.Outlined outlineAfter(long index, int level, boolean terse) {
     var draft = new OutlineDraft();
     int wholeBytes = 0;
@@ -108,7 +115,7 @@ public final class Notices {
         next != null && !draft.isFull();
         next = kept.get(++reach + 1)) {
       byte[] notice = next.notice();
-      byte[] losses = next.losses();
+      byte[] losses = terse ? next.bareLosses() : next.losses();
       if (losses != null && (notice == null || wholeBytes + notice.length > WHOLE_BYTES)) {
         draft.add(Outline.CODEC.decode(losses));
       } else if (notice != null && notice.length > 0) {
@@ -131,11 +138,13 @@ public final class Notices {
     }
     byte[] bytes =
         notice.names() > MOST_NAMES ? null : notice.isEmpty() ? new byte[0] : CODEC.encode(notice);
-    byte[] losses =
-        notice.names() == 0 || !Feature.NOTICES_EVERYWHERE.isOnAt(before.level())
-            ? null
-            : Outline.CODEC.encode(Outline.lossesOf(notice, before.estate()));
-    var entry = new Kept(before.chain(), saved, bytes, losses);
+    var entry =
+        new Kept(
+            before.chain(),
+            saved,
+            bytes,
+            lossesOf(notice, before, true),
+            lossesOf(notice, before, false));
     kept.put(after.index(), entry);
     chain = after.chain();
     saved += bytes == null ? 0 : Math.max(0, delta.length - bytes.length);
@@ -143,6 +152,12 @@ public final class Notices {
     while (keptBytes > KEPT_BYTES) {
       keptBytes -= requireNonNull(kept.pollFirstEntry()).getValue().bytes();
     }
+  }
+
+  private static byte @Nullable [] lossesOf(Notice notice, View before, boolean withGifts) {
+    return notice.names() == 0 || !Feature.NOTICES_EVERYWHERE.isOnAt(before.level())
+        ? null
+        : Outline.CODEC.encode(Outline.lossesOf(notice, before.estate(), withGifts));
   }
 
   /** Nobody can be told ahead of what lies beyond a step that has no notice. */

@@ -2,11 +2,13 @@ package latchkey.feed;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -74,15 +76,16 @@ record Outline(List<Notice> notices, List<Doubt> doubts) {
     return doubts;
   }
 
-  /** What this notice takes from that estate, and the few gifts that may make up for it. */
-  static Outline lossesOf(Notice notice, Estate before) {
+  /** What this notice takes from that estate, and perhaps the few gifts that may make up for it. */
+  static Outline lossesOf(Notice notice, Estate before, boolean withGifts) {
+    int mostGifts = withGifts ? MOST_GIFTS : 0;
     Set<Doubt> doubts = new LinkedHashSet<>(replacedEnrolments(notice));
     Function<String, @Nullable Device> named = before.devices()::get;
     List<Notice.Groups> leaving = only(notice.regrouped(), it -> !left(it, before).isEmpty());
     List<Notice.Groups> rekeyed = only(notice.regrouped(), it -> !it.sealedSecrets().isEmpty());
     Set<Notice.Groups> regrouped = new LinkedHashSet<>();
     List<Notice.Groups> joining = only(notice.regrouped(), it -> left(it, before).isEmpty());
-    if (joining.size() <= MOST_GIFTS) {
+    if (joining.size() <= mostGifts) {
       regrouped.addAll(joining);
     }
     if (leaving.size() <= MOST_REGROUPED) {
@@ -99,7 +102,7 @@ record Outline(List<Notice> notices, List<Doubt> doubts) {
     }
     List<String> moved = fewInTheirRegions(notice.moved(), named, doubts);
     List<Prefix> taken = fewInTheirRegions(notice.taken(), before::deviceAt, doubts);
-    List<Edit> rules = withoutGifts(notice.rules(), before);
+    List<Edit> rules = withoutGifts(notice.rules(), before, mostGifts);
     var losses =
         new Notice(notice.index(), notice.marks(), rules, List.copyOf(regrouped), moved, taken);
     return new Outline(List.of(losses), List.copyOf(doubts));
@@ -130,14 +133,12 @@ record Outline(List<Notice> notices, List<Doubt> doubts) {
   }
 
   /** A record that the change edits twice keeps both edits, since the second may undo the first. */
-  private static List<Edit> withoutGifts(List<Edit> rules, Estate before) {
-    boolean keepsGrants =
-        only(rules, Edit.PutGrant.class::isInstance).size() <= MOST_GIFTS
-            || rules.stream().anyMatch(Edit.RemoveGrant.class::isInstance);
+  private static List<Edit> withoutGifts(List<Edit> rules, Estate before, int mostGifts) {
+    Set<String> keptGrants = newGrantsToKeep(rules, before.policy().grants(), mostGifts);
     Predicate<Principal> isNew = it -> before.accounts().get(it.name()) == null;
     boolean keepsGains =
         only(rules, it -> it instanceof Edit.PutPrincipal(Principal who) && !isNew.test(who)).size()
-            <= MOST_GIFTS;
+            <= mostGifts;
     var kept = new ArrayList<Edit>();
     Set<String> edited = new LinkedHashSet<>();
     for (Edit edit : rules) {
@@ -145,7 +146,8 @@ record Outline(List<Notice> notices, List<Doubt> doubts) {
           switch (edit) {
             case Edit.PutEnrolment _ -> true;
             case Edit.PutGrant(Grant grant) ->
-                !keepsGrants && !before.policy().grants().containsKey(grant.name());
+                !keptGrants.contains(grant.name())
+                    && !before.policy().grants().containsKey(grant.name());
             case Edit.PutPrincipal(Principal principal) ->
                 !edited.contains(principal.name())
                     && (isNew.test(principal) || !keepsGains)
@@ -160,6 +162,25 @@ record Outline(List<Notice> notices, List<Doubt> doubts) {
       }
     }
     return kept;
+  }
+
+  /** Of too many, those that give a removed grant's role to the same principals. */
+  private static Set<String> newGrantsToKeep(List<Edit> rules, Map<String, Grant> old, int most) {
+    Function<Grant, List<?>> gift = it -> List.of(it.role(), it.principalGroups(), it.principals());
+    var added = new ArrayList<Grant>();
+    var taken = new HashSet<List<?>>();
+    for (Edit edit : rules) {
+      if (edit instanceof Edit.PutGrant(Grant grant) && !old.containsKey(grant.name())) {
+        added.add(grant);
+      } else if (edit instanceof Edit.RemoveGrant(String name)) {
+        Optional.ofNullable(old.get(name)).map(gift).ifPresent(taken::add);
+      }
+    }
+    return added.stream()
+        .filter(it -> added.size() <= most || taken.contains(gift.apply(it)))
+        .limit(most)
+        .map(Grant::name)
+        .collect(toSet());
   }
 
   private static boolean onlyGains(Principal principal, Estate before) {

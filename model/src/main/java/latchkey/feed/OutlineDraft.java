@@ -17,6 +17,7 @@ final class OutlineDraft {
   /** Of marks on sign-ins and tokens. The owners that have the most are put in doubt instead. */
   private static final int MOST_CREDENTIALS = 200;
 
+  private static final int MOST_IF_TERSE = 20;
   private static final int MOST_NAMES = 10_000;
   private static final int MOST_MARKS_READ = 100_000;
 
@@ -48,14 +49,13 @@ final class OutlineDraft {
         || marksRead >= MOST_MARKS_READ;
   }
 
-  /** With {@code terse}, the owner of every marked credential is put in doubt. */
   Outline done(boolean terse) {
     Set<String> doubted = new HashSet<>();
     int credentials = 0;
     for (var owner :
         credentialsByOwner.entrySet().stream().sorted(comparingInt(Map.Entry::getValue)).toList()) {
       credentials += owner.getValue();
-      if (terse || credentials > MOST_CREDENTIALS) {
+      if (credentials > (terse ? MOST_IF_TERSE : MOST_CREDENTIALS)) {
         doubted.add(owner.getKey());
         doubts.add(new Doubt(Doubt.Kind.PRINCIPAL, owner.getKey()));
       }

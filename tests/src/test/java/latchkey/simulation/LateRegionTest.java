@@ -185,6 +185,25 @@ class LateRegionTest {
   }
 
   @Test
+  void norDoesOneOfNewGrants() {
+    var random = new SplittableRandom(1);
+    Supplier<Edit> grant =
+        () ->
+            new Edit.PutGrant(
+                new Grant(hex(random), List.of(hex(random)), List.of(hex(random)), GRANT.role()));
+
+    cutBehind(
+        Delay.A_STALL,
+        () -> {
+          for (int batch = 0; batch < 30; batch++) {
+            east.apply(Stream.generate(grant).limit(100).toArray(Edit[]::new));
+          }
+        });
+
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  @Test
   void aRegionThatIsCutBeforeTheDeadlineDoubtsNobody() {
     Shell shell = west.logIn(MONITOR, ROUTER);
     thinTheLink();

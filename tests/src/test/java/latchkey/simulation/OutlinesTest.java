@@ -115,6 +115,32 @@ class OutlinesTest {
   }
 
   @Test
+  void otherNewGrantsBesideItAreLeftOut() {
+    Grant old = Population.GRANT;
+    var renamed = new Grant("renamed", old.principalGroups(), old.deviceGroups(), old.role());
+    edit(IntStream.range(0, 4).mapToObj(this::role));
+    behind.jumpTo(directory.view());
+
+    edit(
+        Stream.concat(
+            IntStream.range(0, 2500).mapToObj(this::grant),
+            Stream.of(new Edit.RemoveGrant(old.name()), new Edit.PutGrant(renamed))));
+
+    assertThat(outlined().estate().policy().grants()).containsOnlyKeys("renamed");
+  }
+
+  @Test
+  void aTerseOneDoubtsNoOwnerOfAFewMarks() {
+    behind.jumpTo(directory.view());
+    revokeSignIns(5);
+
+    behind.accept(notices.outlineAfter(behind.index(), Level.NEWEST, true));
+
+    assertThat(behind.outlook().marks().against(revoked.getLast())).isNotNull();
+    assertThat(behind.outlook().principalsInDoubt(behind.index())).isEmpty();
+  }
+
+  @Test
   void aChangeTooLargeForANoticeHasOneToo() {
     List<Device> fleet = IntStream.range(0, 100_001).mapToObj(n -> device(n, EAST)).toList();
     edit(fleet.stream().map(Edit.PutDevice::new));
