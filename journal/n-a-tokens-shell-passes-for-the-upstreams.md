@@ -42,8 +42,10 @@ A shard keeps up to 32 hashes for a device, and up to 256 more for lines that le
 
 In each pair, the device sends the same packets.
 
+The first row is an open permit, and no limit. A second reader, a model, saw that the audit log's records of logins name each line that a token used. So the commit could put just those in doubt, and spare every other shell and key login. That was not built: it needs a search of the whole log, and a way to hand its result to each shard.
+
 ## A live RADIUS shell
 
 It barred its user's old password on the whole device, though its own login gave it rights. It now bars only once that has ended. An IOS port holds one shell, so a port on which an old password has logged in is spared even then.
 
-**Tests.** `HandedOverLinesTest`. Three of its cases are expected to fail, one for each row but the second.
+**Tests.** `HandedOverLinesTest`. Each row has a case that is expected to fail.

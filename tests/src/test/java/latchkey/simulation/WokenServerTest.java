@@ -10,6 +10,7 @@ import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import latchkey.model.Subject;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Shell;
@@ -49,6 +50,22 @@ class WokenServerTest {
     world.runFor(ofSeconds(1));
 
     assertThat(far.run(later, COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  /** The denial is owed, and only its reason is old. */
+  @Test
+  @KnownIssue
+  void itNamesNoLockThatWasLifted() {
+    Client home = world.region(WEST);
+    Shell ended = home.logIn(MONITOR, ROUTER);
+    long lock = home.lock(Subject.principal(MONITOR));
+    world.runFor(ofSeconds(2));
+    far.run(ended, COMMAND);
+    home.unlock(Subject.principal(MONITOR), lock);
+    world.runFor(ofSeconds(2));
+    far.server().process().pause();
+
+    assertThat(wakeToACommandOf(ended).await()).isEqualTo(REVOKED);
   }
 
   private Shell newLogin() {

@@ -1,6 +1,7 @@
 package latchkey.simulation.check;
 
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Login;
@@ -16,7 +17,10 @@ record Wakes(Judge judge, Lines lines) {
   /** Whether this server may have seen a mark end this login or an earlier one, in those words. */
   boolean mayRepeat(Attempt<?> denial, Login login) {
     boolean dead = judge.revocations().mayKill(login.mint(), denial.endedMs());
-    return judge.truth().hadJustWoken(denial.server(), denial.endedMs(), WAKE_MS, LONG_STOP_MS)
+    // A second stop holds the denial back.
+    return LongStream.of(denial.beganMs(), denial.endedMs())
+            .anyMatch(
+                atMs -> judge.truth().hadJustWoken(denial.server(), atMs, WAKE_MS, LONG_STOP_MS))
         && lines
             .beside(login, denial)
             .filter(other -> other.firstSentMs() < login.firstSentMs() || (other == login && dead))
