@@ -35,17 +35,30 @@ The tester of devices then showed that no look back is enough. A box is renumber
 | The last edit | Fix |
 |---|---|
 | Leaves the box where it is, so both entries can be found | The port is judged by its newest login |
-| Takes the box back, so only the older entry can be found | A login at an address that its record has taken ends the port's older logins at addresses that it has left |
+| Takes the box back, so only the older entry can be found | At first, a login at an address that its record had taken ended the port's older logins at addresses that it had left. The next pass replaced that |
 
 The tester's fix was the first alone. Dropping the older entry would have done for both, but it is listed, and may be the only sign of a shell that stayed behind.
 
 A model tester of the second pass found a permit that it had brought. A network was narrowed to .1, moved to .9 and widened again. The box at .9 was then read from the entry of .1, where another box had since logged in. An address is now passed over once the record has covered it again beside the box.
 
+## Fourth pass
+
+After three such finds we stopped reading, and played 20,000 random stories of 20 steps: edits among six prefixes, logins on one port of three boxes, records, logouts and revocations. A box sometimes went along with its record.
+
+| Code | Stories in which a logged-out shell ran |
+|---|---|
+| After the first fix | 1,054 |
+| After the third pass | 410, and 19 of those were new |
+| Now | 0 |
+
+No story that failed after the third pass did so without a logout. Each that we read had two edits or more, after which the inventory no longer says which box is where. The plainest needs no network: a host's record goes to another box and comes back.
+So the rule no longer follows boxes. Once a record has had two changes of prefix, a login from before the last is barred while the record has an ended, unstopped shell on the same port under another entry. So it is if the record is back at an address where a note says that its user may have left one.
+
 ## What it costs
 
-An IOS network that is narrowed to one box and widened again loses its other boxes' shells on each port that their user took on that box meanwhile.
+That also denies where the edits can have moved no box, as when a network is narrowed twice (`anEndedShellOnAnotherBoxsPortSparesOneThatIsOlderThanASecondEdit`, expected to fail). The user logs in again. Such a login's commands also read all of its user's lines on the device.
 A line that is unknown costs a look-up for each former prefix. An IOS shell is denied if its record is narrowed to its box and then moves within the old network, unless a record for its line came in between. To spare it, the question about former ports would have to leave out the entry that was judged, and that was not built.
 
 ## Tests
 
-`LoginRightsTest.whateverRecordsComeThen` and the next, `FormerPrefixesTest` and `faults/revocation-narrowed-network-revives-a-shell.py`.
+`LoginRightsTest.whateverRecordsComeThen` and the next, `FormerPrefixesTest`, `RandomPrefixesTest` and `faults/revocation-narrowed-network-revives-a-shell.py`.

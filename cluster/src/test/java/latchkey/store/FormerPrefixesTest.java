@@ -11,7 +11,9 @@ import latchkey.model.Edit;
 import latchkey.model.Platform;
 import latchkey.model.Subject;
 import latchkey.store.Shard.Session;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Level;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,21 +92,21 @@ class FormerPrefixesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1, 8/30, 9, 9, true",
-    "1, 0/30, 2, 2, true",
-    "0/30, 9, 9, 0/30, false",
-    "1, 8/30, 9, 1, false",
-    "0/30, 8/30, 9, 0/30, false"
+    "1, 8/30, 9, 9",
+    "1, 0/30, 2, 2",
+    "0/30, 9, 9, 0/30",
+    "1, 8/30, 9, 1",
+    "0/30, 8/30, 9, 0/30"
   })
   void aPortsOlderLoginAtAnotherAddressUndoesNoLogout(
-      String first, String second, int box, String third, boolean keepsItsLogin) {
+      String first, String second, int box, String third) {
     shard.logIn("alice", put(first, Platform.IOS)).start().stop();
     shard.runFor(1000);
     shard.boxInNetwork = NET + box;
     Session shell = shard.logIn("alice", put(second, Platform.IOS)).start();
     shard.boxInNetwork = NET + 1;
     shell.movedTo(put(third, Platform.IOS));
-    assertThat(shell.command().isEmpty()).isEqualTo(keepsItsLogin);
+    assertThat(shell.command()).isEmpty();
 
     shard.logOut(shell.signIn);
 
@@ -143,6 +145,20 @@ class FormerPrefixesTest {
     assertThat(ended.command()).isPresent();
     assertThat(shard.logIn("alice", ended.device).command()).isEmpty();
     assertThat(newcomer.command().isEmpty()).isEqualTo(!ended.device.prefix().isHost());
+  }
+
+  /** These edits move no box, but the rule counts only how many there were. */
+  @KnownIssue
+  @Test
+  void anEndedShellOnAnotherBoxsPortSparesOneThatIsOlderThanASecondEdit() {
+    Device network = put("0/28", Platform.IOS);
+    Session good = shard.logIn("alice", network);
+    shard.boxInNetwork = NET + 2;
+    shard.logOut(shard.logIn("alice", network).signIn);
+    put("0/29", Platform.IOS);
+    put("0/30", Platform.IOS);
+
+    assertThat(good.command()).isEmpty();
   }
 
   /** The box goes wherever its record is a host. */

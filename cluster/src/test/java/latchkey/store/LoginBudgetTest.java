@@ -16,6 +16,7 @@ import latchkey.model.Refusal;
 import latchkey.model.SignIn;
 import latchkey.model.Subject;
 import latchkey.store.Shard.Session;
+import latchkey.store.logins.SessionRecord;
 import latchkey.store.shells.Scope;
 import latchkey.store.shells.ShellListing.UnnamedRow;
 import latchkey.testing.KnownIssue;
@@ -130,6 +131,21 @@ class LoginBudgetTest {
     shard.revoke(shard.signIn("alice").subject());
 
     assertThat(listing().unnamed()).noneMatch(UnnamedRow::revoked);
+  }
+
+  @KnownIssue
+  @Test
+  void aCloseRevivesNoRevokedShellThatAsksOnceItsLineIsDropped() {
+    Session stolen = shard.logInPlainly("alice", box).start();
+    shard.revoke(stolen.token());
+    logInFrom("a");
+    shard.runFor(4 * LIFETIME_MS);
+    shard.closeNamesOf(Subject.principal("alice"));
+    stolen.account(SessionRecord.Kind.DENIED, "");
+
+    shard.mint("alice", box).redeem(stolen.line);
+
+    assertThat(stolen.command()).isPresent();
   }
 
   private Session logInFrom(String address) {

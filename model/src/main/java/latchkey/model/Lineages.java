@@ -199,15 +199,10 @@ public record Lineages(
     return null;
   }
 
-  /**
-   * The address that the record had when it was last a host, if it has had another prefix since.
-   */
-  public Optional<Prefix> formerHostOf(String device) {
-    Lineage.Origin left = lastRenumbering(device);
-    while (left != null && !left.from().place().prefix().isHost()) {
-      left = lastRenumbering(whole(left.from()));
-    }
-    return Optional.ofNullable(left).map(it -> it.from().place().prefix());
+  /** The index of the record's last change of prefix, if it has had an earlier one too; or 0. */
+  public long renumberedAgainAt(String device) {
+    Lineage.Origin last = lastRenumbering(device);
+    return last == null || lastRenumbering(whole(last.from())) == null ? 0 : last.leftAt();
   }
 
   /**

@@ -14,6 +14,7 @@ import latchkey.model.Device;
 import latchkey.model.Edit;
 import latchkey.model.Platform;
 import latchkey.model.Prefix;
+import latchkey.model.Subject;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Holder;
 import latchkey.simulation.world.Outcome;
@@ -93,6 +94,36 @@ class TakenAddressTest {
     shell.login().box().setAddress(former.prefix().firstAddress());
 
     assertThat(answersTo(shell)).containsOnly(PERMITTED);
+  }
+
+  @KnownIssue
+  @ParameterizedTest
+  @ValueSource(strings = {"tag", "close", "drain"})
+  void andOneOnAnyOtherPortWhateverHasHappenedBefore(String history) {
+    putBoth();
+    var signIn = west.signIn(BACKUP);
+    String name = BACKUP;
+    switch (history) {
+      case "tag" -> {
+        west.revoke(Subject.principal(BACKUP));
+        world.runFor(ofSeconds(2));
+        signIn = west.signIn(BACKUP);
+        name = west.connect(signIn, mover).mint().attempt().value().standingUser();
+      }
+      case "close" ->
+          world
+              .history()
+              .close(Subject.device("former"), west.server())
+              .sendTo(west.server())
+              .awaitYes();
+      default -> new Maintenance(world).move(EAST, WEST);
+    }
+    Shell shell = west.open(west.connectAs(name, signIn, mover));
+
+    takeTheAddress(true);
+    shell.login().box().setAddress(former.prefix().firstAddress());
+
+    assertThat(west.run(shell, "show version")).isEqualTo(PERMITTED);
   }
 
   private void putBoth() {

@@ -15,10 +15,13 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import latchkey.model.Edit;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.World;
+import latchkey.testing.KnownIssue;
+import org.junit.jupiter.api.Test;
 
 /** P1 and P2. */
 class TokensTest {
@@ -67,6 +70,20 @@ class TokensTest {
       assertThat(shell.redeemAt(server).await()).isEqualTo(ACCEPTED);
     }
     assertThat(shell.run("show version")).isEqualTo(REVOKED);
+  }
+
+  /** No server takes a login from an address that has no record. */
+  @KnownIssue
+  @Test
+  void evenPastItsDevicesRemoval() {
+    var world = World.threeRegions(1);
+    var west = world.region(WEST);
+    var shell = west.logIn(ALICE, ROUTER);
+
+    west.apply(new Edit.RemoveDevice(ROUTER.name()));
+    world.runFor(ofSeconds(2));
+
+    assertThat(shell.redeemAt(west.server()).await()).isEqualTo(ACCEPTED);
   }
 
   @InWorlds

@@ -1,8 +1,5 @@
 package latchkey.store.logins;
 
-import java.util.List;
-import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import latchkey.model.Device;
 import latchkey.model.Estate;
@@ -10,7 +7,6 @@ import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.Lineage;
 import latchkey.model.Place;
-import latchkey.model.Prefix;
 import latchkey.wire.Feature;
 
 /** What a shard knows of shells that a record may have left behind at a former address. */
@@ -74,38 +70,27 @@ public record FormerLines(LoginBook book, Judge judge) {
   }
 
   /**
-   * A new login's box may have come with its record, from an address that is no longer that one's.
-   * If both went back, the new shell would run on the port's older logins there.
+   * After two changes of a record's prefix, nothing says which of its boxes is at an address. So a
+   * login from before the last one may share its port with an ended shell that is kept elsewhere.
+   *
+   * @param judged the entry that gives the port its rights
    */
-  void endThoseAtFormerAddresses(Line port) {
+  boolean mayHaveAnEndedShellOn(Line port, LineLog judged) {
     Estate estate = judge.view().estate();
-    Device device = estate.devices().get(port.device());
-    if (device == null
-        || estate.lineages().lastRenumbering(port.device()) == null
-        || !Feature.FINAL_ENDINGS.isOnAt(judge.view().level())) {
-      return;
+    if (judged.newest(Row.Terms::index) >= estate.lineages().renumberedAgainAt(port.device())) {
+      return false;
     }
-    long movedAt = judge.view().names().movedAt(port);
-    long nowMs = judge.nowMs();
-    Predicate<Row> ends = row -> row.terms().index() < movedAt && row.terms().untilMs() > nowMs;
-    for (LineLog log : book.table().linesOf(port.device(), port.user(), false)) {
-      Line other = log.line();
-      if (!other.equals(port)
-          && other.onBox("").equals(port.onBox(""))
-          && log.rows().stream().anyMatch(ends)
-          && addressOf(other).filter(device.prefix()::contains).isEmpty()) {
-        List<Row> rows =
-            log.rows().stream().map(row -> ends.test(row) ? row.endedBy(nowMs) : row).toList();
-        book.keep(log.with(rows, log.sessions()), nowMs);
-      }
-    }
+    Note note = book.table().get(Note.class, Note.leftBehind(port.device(), port.user()));
+    return (note != null && !judge.isClosed(note) && isBack(port))
+        || book.table().linesOf(port.device(), port.user(), false).stream()
+            .filter(log -> !log.line().equals(judged.line()))
+            .filter(log -> log.line().onBox("").equals(port.onBox("")))
+            .anyMatch(this::hasAnEndedShell);
   }
 
-  /** For a line that is of a network, or whose record has since become one. */
-  private Optional<Prefix> addressOf(Line line) {
-    return line.box().isEmpty()
-        ? judge.view().estate().lineages().formerHostOf(line.device())
-        : Optional.of(Prefix.parse(line.box()));
+  private boolean hasAnEndedShell(LineLog log) {
+    return log.rows().stream()
+        .anyMatch(row -> (row.listed() || wasClosed(row)) && !judge.isLive(log, row));
   }
 
   /** The line is being dropped for lack of room. */

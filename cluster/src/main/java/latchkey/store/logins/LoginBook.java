@@ -18,6 +18,7 @@ import latchkey.model.LineKind;
 import latchkey.model.Lineage;
 import latchkey.model.Marks;
 import latchkey.model.Minted;
+import latchkey.model.Refusal;
 import latchkey.store.tables.Lists;
 import latchkey.wire.Feature;
 import latchkey.wire.FrozenPart;
@@ -67,16 +68,22 @@ public final class LoginBook {
     Line line = kept(asked);
     LineLog log = table.get(LineLog.class, line);
     boolean followsBoxes = Feature.FINAL_ENDINGS.isOnAt(mirror.level());
-    if (log == null || (followsBoxes && line.kind() == LineKind.OWN_PORT)) {
-      LineLog former = underItsFormerPrefix(line);
-      // A port is its newest login's, whichever prefix its record had then.
-      if (former != null && (log == null || BY_NEWEST_LOGIN.compare(former, log) > 0)) {
-        log = followsBoxes ? former.on(line) : former;
-      }
+    boolean isAPort = followsBoxes && line.kind() == LineKind.OWN_PORT;
+    LineLog former = log == null || isAPort ? underItsFormerPrefix(line) : null;
+    // A port is its newest login's, whichever prefix its record had then.
+    if (former != null && (log == null || BY_NEWEST_LOGIN.compare(former, log) > 0)) {
+      log = former;
     }
-    return log == null
-        ? Judge.Verdict.NO_LOGIN
-        : new Judge(by, nowMs, doubts, lostTheUpgrade).verdictOnAnyBox(log);
+    if (log == null) {
+      return Judge.Verdict.NO_LOGIN;
+    }
+    var judge = new Judge(by, nowMs, doubts, lostTheUpgrade);
+    Judge.Verdict verdict = judge.verdictOnAnyBox(followsBoxes ? log.on(line) : log);
+    return isAPort
+            && verdict.login().isPresent()
+            && new FormerLines(this, judge).mayHaveAnEndedShellOn(line, log)
+        ? new Judge.Verdict(Refusal.BARRED, 0)
+        : verdict;
   }
 
   /** The same. Whether the line has logins, and no session is listed for them. */
@@ -108,9 +115,7 @@ public final class LoginBook {
     long index = mirror.index();
     if (line.kind() == LineKind.OWN_PORT) {
       LineLog left = leftBeside(log, opening.mint());
-      var former = new FormerLines(this, judge);
-      former.noteReplaced(log, left);
-      former.endThoseAtFormerAddresses(line);
+      new FormerLines(this, judge).noteReplaced(log, left);
       log = left;
       if (mayBeBesideAnUnseenLogin(line, opening.mint())) {
         log = log.asSureIn(LineLog.IN_DOUBT);

@@ -214,13 +214,14 @@ public record Row(
   }
 
   Row asExpired() {
-    return endedBy(terms.atMs());
-  }
-
-  Row endedBy(long timeMs) {
     var ended =
         new Terms(
-            terms.index(), terms.atMs(), timeMs, terms.lastMint(), terms.past(), terms.from());
+            terms.index(),
+            terms.atMs(),
+            terms.atMs(),
+            terms.lastMint(),
+            terms.past(),
+            terms.from());
     return new Row(
         serials, ended, breadth, sinceIndex, unstarted, listed, setAside, exec, sighting);
   }
