@@ -110,12 +110,11 @@ class TakenAddressTest {
         signIn = west.signIn(BACKUP);
         name = west.connect(signIn, mover).mint().attempt().value().standingUser();
       }
-      case "close" ->
-          world
-              .history()
-              .close(Subject.device("former"), west.server())
-              .sendTo(west.server())
-              .awaitYes();
+      case "close" -> {
+        var close = world.history().close(Subject.device("former"), west.server());
+        world.runFor(ofSeconds(1));
+        close.sendTo(west.server()).awaitYes();
+      }
       default -> new Maintenance(world).move(EAST, WEST);
     }
     Shell shell = west.open(west.connectAs(name, signIn, mover));
