@@ -66,12 +66,12 @@ final class CommandForms {
       wpa_passphrase WORD SECRET
       radtest(?: -[dtp] WORD| -[x46]){0,6}+ WORD SECRET WORD NUMBER SECRET
       radclient(?: WORD){1,16}? (?:auth|acct|status|coa|disconnect|auto) (?!-)SECRET
-      vault login(?: -WORD){0,6}+ (?![^ =]*+=)SECRET
+      vault login(?: -(?:address|namespace|ns|path|method|ca-cert|format|field) WORD| -WORD){0,6}+ (?![^ =]*+=)SECRET
       mosquitto_passwd(?: -c)? -b(?: -c)? WORD WORD SECRET
       openssl(?: WORD){1,16}? (?:-k|-hmac) SECRET
       -passin (?=pass:)SECRET
       -passout (?=pass:)SECRET
-      nmcli(?: WORD){1,32}? [a-z0-9-]++\\.(?:psk|password|pin|wep-key[0-3]) SECRET
+      nmcli(?: WORD){1,32}? [a-z0-9-]++\\.(?:psk|password|pin|wep-key[0-3]) SECRET(?:(?: WORD){0,32}? [a-z0-9-]++\\.(?:psk|password|pin|wep-key[0-3]) SECRET)?
       xfrm state(?: WORD){1,32}? (?:auth|auth-trunc|enc|aead) WORD SECRET(?:(?: NUMBER)? (?:auth|auth-trunc|enc) WORD SECRET)?
       """;
 

@@ -36,14 +36,22 @@ final class ProgramSecrets {
           entry("wget", setOf("--header")),
           entry("ipmitool", setOf("-P")),
           entry("redis-cli", setOf("-a")),
-          entry("ldap", setOf("-w")),
+          entry("ldapsearch", setOf("-w")),
+          entry("ldapadd", setOf("-w")),
+          entry("ldapmodify", setOf("-w")),
+          entry("ldapdelete", setOf("-w")),
+          entry("ldapwhoami", setOf("-w")),
+          entry("ldappasswd", setOf("-w -s -a")),
           entry("tacacs", setOf("-k")),
           entry("radius", setOf("-k")),
           entry("snmp", setOf("-c --comm -A -X")));
 
   /** These options take no value, so another may follow in the same word. */
   private static final Map<String, String> FLAGS =
-      Map.of("curl", "sSkLvfiIgGOJNq46", "useradd", "mrMN", "sshpass", "v");
+      Map.of("curl", "sSkLvfiIgGOJNq46", "useradd", "mrMN", "sshpass", "v", "ssh-keygen", "qp");
+
+  /** Alone, their {@code -p} prompts, and the next word says what they are to do. */
+  private static final Set<String> PROMPTING = setOf("mysqladmin mariadb");
 
   private static final Set<String> TAKING_PORTS = setOf("ssh scp sftp");
 
@@ -298,11 +306,12 @@ final class ProgramSecrets {
     var options = new HashSet<String>();
     String flags = "";
     boolean inSshpass = false;
+    boolean prompts = false;
     for (int at = 0; at < command.size(); at++) {
       String word = command.asTyped(at);
       int length = optionIn(word, options, flags);
       boolean header = length > 0 && word.substring(0, length).matches("-\\w*H|--header=?");
-      if (length == word.length()) {
+      if (length == word.length() && !(prompts && word.equals("-p"))) {
         at = command.hide(at + 1) - 1;
         at = header ? pastHeader(command, at) : at;
       } else if (length > 0) {
@@ -314,15 +323,11 @@ final class ProgramSecrets {
       } else {
         String name = nameAt(command, at);
         inSshpass |= name.equals("sshpass");
+        prompts = OPTIONS.containsKey(name) ? PROMPTING.contains(name) : prompts;
         flags = FLAGS.getOrDefault(name, flags);
-        options.addAll(OPTIONS.getOrDefault(familyOf(name), Set.of()));
+        options.addAll(OPTIONS.getOrDefault(name.startsWith("snmp") ? "snmp" : name, Set.of()));
       }
     }
-  }
-
-  /** The tools of SNMP share their options, and so do those of LDAP. */
-  private static String familyOf(String program) {
-    return program.startsWith("snmp") ? "snmp" : program.startsWith("ldap") ? "ldap" : program;
   }
 
   /** The length of the word's start that gives one of these options, or 0. */

@@ -445,6 +445,13 @@ class CommandSecretsTest {
         "/usr/bin/ssh-keygen -t ed25519 -N {canary} -f a",
         "/usr/bin/ldapmodify -x -D cn=admin -w {canary} -f a",
         "/usr/bin/mysqladmin -p{canary} shutdown",
+        "/usr/bin/mysqladmin -u root -p drop prod",
+        "/usr/bin/mariadb -p prod",
+        "/usr/bin/nmcli con mod lab gsm.password {old} gsm.apn a gsm.pin {canary}",
+        "/usr/bin/ping ldap1 -w 5",
+        "/usr/bin/vault login -address https://h:8200 {canary}",
+        "/usr/bin/ssh-keygen -qN {canary} -f a",
+        "/usr/bin/ldappasswd -x -s {canary} uid=bob",
         "/usr/bin/rm wpa_passphrase a b",
         "configure snmpv3 add community {one} name {canary} user bob",
         "snmp comm-tbl {canary} 192.0.2.1"
