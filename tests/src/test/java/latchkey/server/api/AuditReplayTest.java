@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import latchkey.testing.KnownIssue;
 import latchkey.api.ChangesRequest;
 import latchkey.api.Json;
 import latchkey.api.RecordKind;
@@ -208,6 +209,19 @@ class AuditReplayTest {
 
     assertThat(replay()).singleElement().asString().contains("principal:alice is locked");
     assertThat(locked()).containsExactly(ALICE);
+  }
+
+  /** The records of its outcome and its unlock are in a region that is cut off. */
+  @KnownIssue
+  @Test
+  void butNotOneThatTheRestoredStateHadAndReleased() {
+    ask(ALICE, addAnAdmin(), "answered-elsewhere");
+    restored.step(new Delta.Marked(List.of(new Mark(Mark.Kind.LOCK, ALICE, 0))));
+    restored.step(new Delta.Marked(List.of(new Mark(Mark.Kind.UNLOCK, ALICE, restored.index()))));
+
+    replay();
+
+    assertThat(locked()).isEmpty();
   }
 
   @Test
