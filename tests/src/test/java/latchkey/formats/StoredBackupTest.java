@@ -6,13 +6,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import latchkey.feed.Backup;
+import latchkey.feed.Mirror;
+import latchkey.feed.Page;
 import latchkey.feed.View;
 import latchkey.model.Keyring;
+import latchkey.model.LocalLocks;
+import latchkey.model.Marks;
 import latchkey.model.Occasion;
 import latchkey.model.Subject;
 import latchkey.restore.AuditSources;
 import latchkey.restore.Basis;
 import latchkey.restore.LaterRecords;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,17 +26,14 @@ import org.junit.jupiter.params.provider.CsvSource;
  * revoked job-2 at index 5. Its keyring seals nothing else.
  */
 class StoredBackupTest {
+  private static final String SIXTH_CLUSTER = "1f9790e5435cd2f0";
 
   @ParameterizedTest
-  @CsvSource({"4, 410bcefccddb297d", "5, 19889bb4c026ceac"})
+  @CsvSource({"4, 410bcefccddb297d", "5, 19889bb4c026ceac", "6, " + SIXTH_CLUSTER})
   void aBackupOpensWithItsEstateItsSecretsAndItsMarks(int level, String cluster)
       throws IOException {
-    Path folder = Samples.releasedFolder(level, "backup");
-    Keyring keyring = Keyring.parse(Files.readString(folder.resolve("keyring")));
-    View view;
-    try (var file = Files.newInputStream(folder.resolve("sample.backup"))) {
-      view = Backup.open(file, cluster, keyring).view();
-    }
+    Keyring keyring = keyringOf(level);
+    View view = open(level, "sample.backup", cluster).view();
 
     assertThat(view.level()).isEqualTo(level);
     assertThat(view.estate().accounts().values()).hasSize(7);
@@ -43,12 +45,45 @@ class StoredBackupTest {
     assertThat(view.marks().newestOnSignIns("job-2")).isEqualTo(5);
   }
 
+  /** No lab wrote this one. It is the lab's view, with a notice and an outline added. */
+  @Test
+  void aLateRegionsBackupHasTheLocksThatCameAhead() throws IOException {
+    Backup.Contents late = open(6, "late.backup", SIXTH_CLUSTER);
+    var mirror = new Mirror();
+    mirror.jumpTo(late.view());
+    late.ahead().forEach(mirror::accept);
+
+    assertThat(late.heading().newest()).isEqualTo(7);
+    assertThat(late.ahead()).hasExactlyElementsOfTypes(Page.Ahead.class, Page.Outlined.class);
+    Marks ahead = mirror.knowledge(LocalLocks.NONE).outlook().marks();
+    assertThat(ahead.lockOn(Subject.principal("job-0"))).isEqualTo(6);
+    assertThat(ahead.lockOn(Subject.principal("engineer-0"))).isEqualTo(7);
+  }
+
   @ParameterizedTest
-  @CsvSource({"4, audit-of-a-server", "4, audit-copies", "5, audit-of-a-server", "5, audit-copies"})
+  @CsvSource({
+    "4, audit-of-a-server",
+    "4, audit-copies",
+    "5, audit-of-a-server",
+    "5, audit-copies",
+    "6, audit-of-a-server",
+    "6, audit-copies"
+  })
   void auditFilesGiveARestoreTheirChanges(int level, String kind) throws IOException {
     var sources = new AuditSources(new LaterRecords(new Basis(View.EMPTY), 0));
 
     assertThat(sources.read(Samples.releasedFolder(level, kind))).as("damaged files").isEmpty();
     assertThat(sources.records().newestIndex()).isEqualTo(5);
+  }
+
+  private static Backup.Contents open(int level, String name, String cluster) throws IOException {
+    try (var file = Files.newInputStream(Samples.releasedFolder(level, "backup").resolve(name))) {
+      return Backup.open(file, cluster, keyringOf(level));
+    }
+  }
+
+  private static Keyring keyringOf(int level) throws IOException {
+    Path folder = Samples.releasedFolder(level, "backup");
+    return Keyring.parse(Files.readString(folder.resolve("keyring")));
   }
 }

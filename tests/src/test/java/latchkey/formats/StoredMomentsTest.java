@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StoredMomentsTest {
   private static final String KIND = "moments";
   private static final int FIRST_LEVEL_WITH_MOMENTS = 4;
-  private static final int LAST_RELEASED_LEVEL = 5;
+  private static final int LAST_RELEASED_LEVEL = 6;
 
   private static final List<String> SCENARIOS =
       List.of(
