@@ -22,6 +22,8 @@ A note is void once the device's record or its retirement changes, since a token
 **What is left.** A shared line still needs its shard. So does a shell that turns to a server which did not see its login, and any device whose region was ever called lost or whose upstream came after the commit.
 A server that is cut off while the upstream is taken away goes on passing plain names to it, as it does for any device.
 
+A model tester of this fix found no wrong permit, and one denial. Once the note is void, a shard that never heard of the login bars its shell, if the port had an ended token's. Repeating the request to the shard would cure that, but a late copy could remove a newer token's login. It was not built.
+
 **Cost.** A login waits 1.5 s for a silent shard. A server keeps up to 100,000 notes. The shard never hears of such a login, so it may still list the token's shell that the port had.
 
-**Tests.** `OldPasswordsTest`. Two of its cases on this are expected to fail.
+**Tests.** `OldPasswordsTest`. Three of its cases on this are expected to fail.

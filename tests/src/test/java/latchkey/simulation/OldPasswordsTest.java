@@ -186,6 +186,23 @@ class OldPasswordsTest {
     assertThat(old.runAt(east)).isEqualTo(PERMITTED);
   }
 
+  /** The shard never heard of its login, and the edit voids the server's note. */
+  @Test
+  @KnownIssue
+  void aShellFromTheOutageOutlastsAnEditOfItsRecord() {
+    PlainUser old = loggedOut(ROUTER, "tty1");
+    giveAnUpstream(ROUTER);
+    commit();
+    switchOffTheWest();
+    old.logInAt(east);
+    world.nodes(WEST).forEach(Node::start);
+    world.awaitServing();
+
+    giveAnUpstream(ROUTER, "edited");
+
+    assertThat(old.runAt(east)).isEqualTo(PERMITTED);
+  }
+
   private PlainUser on(Device device, String user, String port) {
     return new PlainUser(world.history().box(device), new Caller(user, port, Client.JUMP_HOST));
   }
@@ -212,7 +229,7 @@ class OldPasswordsTest {
     world.runFor(ofSeconds(10));
   }
 
-  private void giveAnUpstream(Device it) {
+  private void giveAnUpstream(Device it, String... groups) {
     var servers = List.of(Upstream.Server.parse("192.0.2.31"));
     var device =
         new Device(
@@ -220,7 +237,7 @@ class OldPasswordsTest {
             it.prefix(),
             it.platform(),
             it.region(),
-            List.of(),
+            List.of(groups),
             it.sealedSecrets(),
             false,
             0,
