@@ -13,6 +13,7 @@ import latchkey.model.Estate;
 import latchkey.model.Line;
 import latchkey.model.LineKind;
 import latchkey.model.LoginName;
+import latchkey.model.Minted;
 import latchkey.model.Occasion;
 import latchkey.model.Policy;
 import latchkey.model.Refusal;
@@ -145,17 +146,26 @@ final class Foresight {
    * A shard of this region dates and names a token by its view. Throws {@link Refused} if a notice
    * has already ended such a token, so that its client tries again.
    */
-  void checkOffer(LoginName name, Device device) {
+  void checkOffer(LoginName name, Minted token, Device device) {
     Knowledge known = knowledge.get();
     if (known.isWhole()) {
       return;
     }
     boolean sharesItsFate = device.platform().lineKind() == LineKind.SHARED && !name.isOfASignIn();
     if (known.outlook().marks().newestOnEveryLogin("", device.name()) > known.view().index()
-        || (sharesItsFate && retiresTheStandingName(name, device))) {
+        || (sharesItsFate && retiresTheStandingName(name, device))
+        || (name.isOfASignIn() && retiresTheNameOf(token, known))) {
       throw new Refused(
           Refusal.NO_STORE, "The device's region is catching up with a revocation. Try again.");
     }
+  }
+
+  /** The first test spares most mints the work of applying the notices. */
+  private static boolean retiresTheNameOf(Minted token, Knowledge known) {
+    long index = known.view().index();
+    return known.outlook().marks().newestOnTokens(token.signIn().principal(), token.device())
+            > index
+        && known.forLogins().marks().newestOnTokensBeside(token) > index;
   }
 
   /** Whether a notice has retired the standing name that the view gives this user. */

@@ -220,7 +220,8 @@ public final class Mints {
                 String user = core.userNames.spell(name, device.platform());
                 boolean isNear = home.region() == layout.indexOf(core.around.self().region());
                 if (isNear) {
-                  core.foresight.checkOffer(name, device);
+                  core.foresight.checkOffer(
+                      name, new Minted(signIn, deviceName, serial, view.index()), device);
                 }
                 boolean hasNoOther =
                     standIn.isPresent()

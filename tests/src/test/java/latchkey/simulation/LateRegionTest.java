@@ -204,6 +204,24 @@ class LateRegionTest {
   }
 
   @Test
+  void noMintOffersASignInsNameThatANoticeHasRetired() {
+    Device shared = Population.device(WEST, Platform.EOS);
+    var signIn = west.signIn(MONITOR);
+    Shell revoked = west.logIn(signIn, shared);
+
+    cutBehind(
+        Delay.A_STALL,
+        () -> {
+          ImagesTest.saveABulkyEdit(world, EAST, 0);
+          east.revoke(revoked);
+        });
+
+    assertThat(west.tryMint(signIn, shared)).isEqualTo(NO_STORE);
+    assertThat(west.logIn(signIn, ROUTER).run(COMMAND)).isEqualTo(PERMITTED);
+    assertThat(west.logIn(MONITOR, shared).run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  @Test
   void aRegionThatIsCutBeforeTheDeadlineDoubtsNobody() {
     Shell shell = west.logIn(MONITOR, ROUTER);
     thinTheLink();

@@ -35,6 +35,7 @@ import latchkey.model.SsoIdentity;
 import latchkey.model.Subject;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
+import latchkey.testing.KnownIssue;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -127,6 +128,22 @@ class OutlinesTest {
             Stream.of(new Edit.RemoveGrant(old.name()), new Edit.PutGrant(renamed))));
 
     assertThat(outlined().estate().policy().grants()).containsOnlyKeys("renamed");
+  }
+
+  @KnownIssue
+  @Test
+  void aTerseOneKeepsARenamedGrantToo() {
+    Grant old = Population.GRANT;
+    var renamed = new Grant("renamed", old.principalGroups(), old.deviceGroups(), old.role());
+    behind.jumpTo(directory.view());
+    edit(
+        Stream.concat(
+            IntStream.range(PEOPLE, 1000).mapToObj(this::person),
+            Stream.of(new Edit.RemoveGrant(old.name()), new Edit.PutGrant(renamed))));
+
+    behind.accept(notices.outlineAfter(behind.index(), Level.NEWEST, true));
+
+    assertThat(behind.knowledge(LocalLocks.NONE).estate().policy().grants()).containsKey("renamed");
   }
 
   @Test
