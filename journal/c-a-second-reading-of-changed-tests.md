@@ -9,9 +9,10 @@ A model fixer that wrote none of these changes asked two things of each. Is it a
 | `denial-held-connection-misdates-a-good-command.py` accepts a denial after 0.1 s | The denial is: a good command of 1 s and a revoked one of 2.85 s have the same bytes and the same date. But the script passed even if every command was denied. And it times the 0.1 s from outside, so a slow read could hide an early denial | One of its three commands must now be permitted. `ConnectionTest` holds the exact 0.1 s. The far shard, which the script no longer tries, is a known issue with a test there |
 | `Servers.hidItsAge` | Only behind a later packet. It excused every device that keeps a connection | [Narrowed](c-narrower-excuses-of-the-drill-and-the-independent-check.md) |
 | `Wakes.mayRepeat` | Only for a login that came during the pause, at a shard that needs over 70 ms. The server could have heard of an earlier one. It excuses only denials, and only for 70 ms | Not narrowed: the product does deny there, in 2 of 200 seeds, so random runs would fail now and then. It is listed as too wide. `WokenServerTest.alsoIfTheLoginCameLongBeforeThePause` shows the part that is not forced |
+| `Wakes.mayRepeat` later came to count from the command's start too | A second stop does hold that denial back. But a command that was sent in a pause is now excused however long the server then runs before it repeats the old denial | Listed as too wide |
 | P10 says 7 s where it said 8 | No. P6 forces a refusal only at 10 s from the heal. The rest is time to notice the heal, and the last lease | It is true to the code: a witness enforces outlines from 6.5 s. Those whom a flood names lose up to 1.5 s, and everybody else gains. 0.5.0 promised 6 s. The sentence no longer says that everybody is refused after 8 s if even the names do not come, which the README does say |
 | `LeaseEndsTest.aCatchUpHasSevenSecondsAndNeverTen` has a flood of 5,000 owners on a thin link | Yes. One owner's outline now arrives and keeps the lease, so the old flood no longer reaches the case. Its limits are the same, and `LateRegionTest` has the old flood | Nothing |
-| `aCutExcusesNoMarkThatWasOverdueBeforeIt` moved to `LateRegionTest` | No. It lost the restart of the witness's leader, and the second cut that must serve | Sent back to its author |
+| `aCutExcusesNoMarkThatWasOverdueBeforeIt` moved to `LateRegionTest` | No. It lost the restart of the witness's leader, and the second cut that must serve | Its author put both back |
 | `EstateFilesTest` takes a last row with no line end again | A cut and a whole file are the same bytes. But the choice falls on the side of a possible permit: half of a group's name passes if no row above has the whole | Nothing. It is stricter than 0.5.0, a cut between rows passes in any case, and the limits list it |
 | `Names.mayMeetAMissedShell` now covers Linux, and closes of unknown outcome | Yes. The product denies there so that a close revives no shell, and the excuse now needs a retired name and a shell that has not stopped | Nothing |
 | `LoginNamesTest.aCloseBringsThePlainNameBack...` wants the tagged name until a retired shell stops | Yes. The old test pinned a wrong permit | Nothing |

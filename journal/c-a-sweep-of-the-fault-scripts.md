@@ -38,3 +38,25 @@ We blame the full CPUs, and traced none of them. The eighth was `security-unlock
 ## A mistake of our own
 
 Both runs of K116's script first failed in their set-up. With only loopback in the namespace, Netty warns that it has no hardware address, and the script reads that as part of a command's JSON. With a second, unconnected interface both passed.
+
+## A last sweep, for 0.6.0
+
+None of the scripts had been run since the changes after a04ce9b5. Two labs ran them for an hour, each on four CPUs and in a network namespace of its own, while builds and simulations kept the machine full.
+We began with the 73 nearest to those changes: outlines, held connections, IOS logouts, upstreams, overrides and masking. The latest testers' other finds came next, and then the rest at random.
+
+| Commit | Runs | Exit 0 |
+|---|--:|--:|
+| 0dae4d8d | 16 | 15 |
+| 6b9ad27d | 30 | 26 |
+| d7605e32 | 27 | 27 |
+| 97875fec | 32 | 31 |
+
+That is 101 scripts. **227 were not run**, and neither was `denial-drills-on-a-full-machine.py`. None showed a regression, and no set-up failed.
+
+| Script that exited 1 | At | Why |
+|---|---|---|
+| `denial-outline-drops-a-renamed-grant` | 0dae4d8d | Not yet fixed. It exits 0 at d7605e32 |
+| `denial-shell-is-lost-after-its-record-changes-prefix`, `revocation-server-that-starts-without-its-witness-fetches-no-outline` | 6b9ad27d | The same |
+| `revocation-server-in-bursts-denies-too-late` | 6b9ad27d | A known issue. With 10 ms in each second, 50 of 60 denials were late. Earlier runs had 9 to 58 |
+| `denial-power-loss-ends-tokens-and-good-ios-shells` | 6b9ad27d | A known issue, for the unspent token. The shell holds |
+| `denial-isolated-server-denies-good-commands` | 97875fec | A known issue |

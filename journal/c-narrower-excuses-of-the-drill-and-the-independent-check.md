@@ -15,3 +15,15 @@
 - **Counting only the stops since the login**, for the budget. A shared line goes to the back of the shard's queue with all its older logins, so one later stop can push out a login. The count is of every mint in the run.
 - **Wanting another edit before a late `conflict`.** A woken server dates a request from before its pause, so an edit that was saved seconds before the request can refuse it. A bulk change that stalls gets `conflict` with no rival at all.
 - **Ignoring a revocation from before a port's doubt began.** Level 6 does, and level 5 does not. The upgrade's drills run both, and a history does not say which was committed. That part stays listed as too wide, and `LoginNamesTest.butNotForAMarkFromBeforeThat` is expected to fail.
+
+## Runs
+
+Each ran once with the narrower checks, on four CPUs of a full machine. The new unit tests were not run against the old excuses.
+
+| Run | Commit | Result |
+|---|---|---|
+| `lost-disks` with twelve pauses of servers for its faults | 6b9ad27d | **Failed** on one denial that the old excuse did not cover either. It was [a real bug](n-a-command-after-a-wake-is-dated-before-it.md) |
+| The same | d7605e32 | Passed |
+| `expired-shells` | d7605e32 | Passed |
+| `lost-disks`, which asks for twelve CPUs | d7605e32 | No wrong denial. **It failed P14**: four execs at one server were permitted after 2.1 s or more, the slowest that we saw after 2.9, around the kill of their shard's leader. The CPUs were full throughout. We did not trace it |
+| The independent check's light load | 6b9ad27d | Passed |
