@@ -26,3 +26,7 @@ This is by reading. Nothing that is named here was built.
 | A `linux` host that may have turned to TACACS+ | The protocol of its next packet | The mint comes first |
 | A shell that never asks, and a lost region's logins | A copy of each login in another region | A cut region must serve without one |
 | A woken server with no lease | The same word from the shard or the witness | It can show a mark, but never that there is none. The 0.1 s before the denial remain a choice |
+
+## Afterwards
+
+The unlock's row was dropped, and the other two now name the lost login or the lost record. Both hold as they now stand. Latchkey gives the same answer without those losses too, which is no limit.
