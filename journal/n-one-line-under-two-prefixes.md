@@ -26,7 +26,7 @@ The model fixer of that denial found two permits by reading, both from the move 
 | Permit | Cause | Fix |
 |---|---|---|
 | A box is [revoked under a record of its own](k109-a-box-returns-to-its-network.md), and returns. Its network is narrowed to it, and it sends a record. The revoked shell runs | The mark is kept by address, and was looked up only for a line that names its box | It is looked up for each network that the box has been in |
-| An IOS network is narrowed to one box, and then moves to another of its boxes. A logged-out shell there runs on the first box's login | Only another *record* at the address put a port in doubt | The record's own former network does too |
+| An IOS network is narrowed to one box, and then moves to another of its boxes. A logged-out shell there runs on the first box's login | Only another *record* at the address put a port in doubt | At first, the record's own former network did too. The fourth pass replaced that |
 
 ## Third pass
 
@@ -54,10 +54,13 @@ After three such finds we stopped reading, and played 20,000 random stories of 2
 No story that failed after the third pass did so without a logout. Each that we read had two edits or more, after which the inventory no longer says which box is where. The plainest needs no network: a host's record goes to another box and comes back.
 So the rule no longer follows boxes. Once a record has had two changes of prefix, a login from before the last is barred while the record has an ended, unstopped shell on the same port under another entry. So it is if the record is back at an address where a note says that its user may have left one.
 
+The tester of these fixes then showed that the second pass's doubt about a former network denied a good shell beside one that had stopped. This rule covers that permit, so the doubt is gone. Notes of dropped lines now count here instead.
+The same tester showed this rule denying a box that never moved, after one lost stop, and advised keeping it.
+
 ## What it costs
 
 That also denies where the edits can have moved no box, as when a network is narrowed twice (`anEndedShellOnAnotherBoxsPortSparesOneThatIsOlderThanASecondEdit`, expected to fail). The user logs in again. Such a login's commands also read all of its user's lines on the device.
-A line that is unknown costs a look-up for each former prefix. An IOS shell is denied if its record is narrowed to its box and then moves within the old network, unless a record for its line came in between. To spare it, the question about former ports would have to leave out the entry that was judged, and that was not built.
+A line that is unknown costs a look-up for each former prefix.
 
 ## Tests
 

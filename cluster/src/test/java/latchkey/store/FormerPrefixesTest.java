@@ -161,6 +161,22 @@ class FormerPrefixesTest {
     assertThat(good.command()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMoveWithinItsFormerNetworkCostsABoxItsShellOnlyIfAnEndedOneMayBeOpen(boolean stopped) {
+    shard.budget = 1;
+    Session old = shard.logIn("alice", put("0/24", Platform.IOS)).start();
+    if (stopped) {
+      old.stop();
+    }
+    shard.runFor(5000);
+    shard.logIn("bob", old.device);
+    shard.runFor(3 * Shard.LIFETIME_MS);
+    Session good = shard.logIn("alice", put("9", Platform.IOS));
+
+    assertThat(good.movedTo(put("77", Platform.IOS)).command().isEmpty()).isEqualTo(stopped);
+  }
+
   /** The box goes wherever its record is a host. */
   private Device follow(Session shell, String prefixes, Platform platform) {
     for (String prefix : prefixes.split(" ", -1)) {

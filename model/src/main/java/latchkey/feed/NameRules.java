@@ -285,18 +285,7 @@ public final class NameRules {
     return tenure != null
         && tenure.takenAt() > token.mintIndex()
         && isRecent(tenure.leftAt())
-        && (lineages.namesBehind(line.device()).size() > 1 || hadAnotherBoxThere(line));
-  }
-
-  /** Whether the line's box has moved to another address of a network that its record once was. */
-  private boolean hadAnotherBoxThere(Line line) {
-    Place place = view.estate().lastPlaceOf(line.device());
-    if (place == null) {
-      return false;
-    }
-    Prefix address = line.box().isEmpty() ? place.prefix() : Prefix.parse(line.box());
-    return view.estate().lineages().staysOf(line).stream()
-        .anyMatch(it -> it.hasAnotherBoxAt(address));
+        && lineages.namesBehind(line.device()).size() > 1;
   }
 
   private boolean hasCrossed(String device) {

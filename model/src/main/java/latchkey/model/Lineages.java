@@ -212,7 +212,7 @@ public record Lineages(
    *     at a different one
    */
   public record Stay(Prefix record, Prefix box, boolean mayBeAnothers) {
-    public boolean hasAnotherBoxAt(Prefix address) {
+    private boolean hasAnotherBoxAt(Prefix address) {
       return record.contains(address) && !box.equals(address);
     }
   }

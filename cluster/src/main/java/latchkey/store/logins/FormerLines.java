@@ -24,12 +24,16 @@ public record FormerLines(LoginBook book, Judge judge) {
             .anyMatch(line -> !(own && line.equals(port)) && mayBe(line, port))
         || !table.linesOf(device, port.user(), true).isEmpty()
         || judge.closeSaw(port.onDevice(device)) != 0
-        || Stream.of(port.user(), "")
-            .flatMap(user -> Note.linesOf(device, user))
-            .filter(
-                line -> !line.equals(Note.leftBehind(port.device(), port.user())) || isBack(port))
-            .map(line -> table.get(Note.class, line))
-            .anyMatch(note -> note != null && !judge.isClosed(note));
+        || hasANote(port, device);
+  }
+
+  /** Whether this record has forgotten shells that could send the port's requests. */
+  private boolean hasANote(Line port, String device) {
+    return Stream.of(port.user(), "")
+        .flatMap(user -> Note.linesOf(device, user))
+        .filter(line -> !line.equals(Note.leftBehind(port.device(), port.user())) || isBack(port))
+        .map(line -> book.table().get(Note.class, line))
+        .anyMatch(note -> note != null && !judge.isClosed(note));
   }
 
   /**
@@ -80,8 +84,7 @@ public record FormerLines(LoginBook book, Judge judge) {
     if (judged.newest(Row.Terms::index) >= estate.lineages().renumberedAgainAt(port.device())) {
       return false;
     }
-    Note note = book.table().get(Note.class, Note.leftBehind(port.device(), port.user()));
-    return (note != null && !judge.isClosed(note) && isBack(port))
+    return hasANote(port, port.device())
         || book.table().linesOf(port.device(), port.user(), false).stream()
             .filter(log -> !log.line().equals(judged.line()))
             .filter(log -> log.line().onBox("").equals(port.onBox("")))
