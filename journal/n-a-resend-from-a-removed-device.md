@@ -9,3 +9,5 @@
 **No fix was tried**, since it was found just before the release. A receipt is found by its token, so the server could ask the token's shard for one without a record. It would have to lead the login's prompts under the former key, and make sure that no unspent token is taken.
 
 The removal has ended that login, so its shell could run no command after a repeated PASS.
+
+**Test.** `TokensTest.evenPastItsDevicesRemoval` is expected to fail.
