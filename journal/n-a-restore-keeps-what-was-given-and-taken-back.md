@@ -12,6 +12,6 @@
 
 **What it costs.** A device from the catch-up is locked even if the lost change only gave it a group, as one that the view has would be.
 
-**What is left.** An outline leaves new grants out. If such a grant's role is then narrowed and put back as the view has it, the witness cannot tell whose role that is.
+**What is left.** An outline leaves new grants out. If such a grant's role is then narrowed and put back as the view has it, the witness cannot tell whose role that is. Nor is a device from the catch-up locked if an outline has only a doubt for its loss. Both are by reading.
 
 **Test.** `LateAdminsTest.noticesTakeBackWhatWasGivenAfterTheWitnesssView`.
