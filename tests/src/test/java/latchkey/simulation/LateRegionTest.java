@@ -431,6 +431,39 @@ class LateRegionTest {
     assertThat(List.of(east.tryMint(signIn, ROUTER), east.redeem(shell))).allMatch(Outcome::isYes);
   }
 
+  @KnownIssue
+  @Test
+  void aLoginUnderANameThatANoticeHasRetiredIsRefused() {
+    Device shared = Population.device(WEST, Platform.EOS);
+    Shell revoked = west.open(west.connectAs(MONITOR, west.signIn(MONITOR), shared));
+    Shell unspent = west.connectAs(MONITOR, west.signIn(MONITOR), shared);
+
+    cutBehind(
+        Delay.A_STALL,
+        () -> {
+          ImagesTest.saveABulkyEdit(world, EAST, 0);
+          east.revoke(revoked);
+        });
+
+    assertThat(unspent.redeem()).isEqualTo(Outcome.BARRED);
+  }
+
+  @KnownIssue
+  @Test
+  void aJobNeedNotWaitForTheImageOfARestoredDirectory() {
+    regroup("site-a", ROUTER);
+    world.runFor(ofSeconds(5));
+    Backup.Contents backup = new Recovery(east.server()).backUp();
+    world.directory().forEach(Member::wipe);
+    thinTheLink();
+
+    new Recovery(east.server()).restoreAlone(backup, world.directory());
+    LostDirectoryTest.awaitNewEra(world, backup, List.of(EAST));
+    world.runFor(ofSeconds(12));
+
+    assertThat(west.trySignIn(BACKUP)).isEqualTo(Outcome.SIGNED_IN);
+  }
+
   /** Gives a backup from before the change. */
   private Backup.Contents cutWithTheSwitchInDoubt() {
     regroup("site-a", SWITCH);
