@@ -10,6 +10,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.feed.Delta;
 import latchkey.feed.Mirror;
@@ -41,6 +42,9 @@ import org.junit.jupiter.api.Test;
 class LateAdminsTest {
   private static final String HASH =
       "$argon2id$v=19$m=8,t=1,p=1$" + "A".repeat(22) + '$' + "A".repeat(43);
+
+  private static final String LONG_NAME = "x".repeat(50);
+  private static final Role NIGHT = new Role("night", 15, List.of(new Role.Rule(true, "show .*")));
 
   private final Mirror lost = new Mirror();
   private DirectoryState state = new DirectoryState();
@@ -494,7 +498,6 @@ class LateAdminsTest {
 
   @Test
   void noticesTakeBackWhatWasGivenAfterTheWitnesssView() {
-    var role = new Role("night", 15, List.of(new Role.Rule(true, "show .*")));
     var wider = new Role("night", 15, List.of(new Role.Rule(true, ".*")));
     Principal plain = new Principal("promoted", Principal.Kind.JOB, List.of(), false);
     Device old = ((Edit.PutDevice) device(1, "")).device();
@@ -505,7 +508,7 @@ class LateAdminsTest {
         .step(
             new Delta.Edited(
                 List.of(
-                    new Edit.PutRole(role),
+                    new Edit.PutRole(NIGHT),
                     new Edit.PutRole(new Role("day", 1, List.of())),
                     grant("older", "night"),
                     new Edit.PutPrincipal(plain),
@@ -529,7 +532,7 @@ class LateAdminsTest {
     lose(gifts.toArray(Edit[]::new));
     long basis = lost.index();
     lose(
-        new Edit.PutRole(role),
+        new Edit.PutRole(NIGHT),
         new Edit.RemoveGrant("tonight"),
         new Edit.PutPrincipal(plain),
         new Edit.RemovePrincipal("guest"),
@@ -550,6 +553,59 @@ class LateAdminsTest {
             "lock principal:promoted",
             "lock device:d1",
             "lock device:d2");
+  }
+
+  /** A doubt names a group, and the witness does not know that these devices were ever in it. */
+  @KnownIssue
+  @Test
+  void soDoesAnOutlineForDevicesThatTheViewLacks() {
+    List<Device> added =
+        IntStream.rangeClosed(1, 200)
+            .mapToObj(it -> ((Edit.PutDevice) device(LONG_NAME + it, it, "")).device())
+            .toList();
+
+    List<String> lines =
+        handOverAnOutlineOf(
+            added.stream().<Edit>map(it -> new Edit.PutDevice(it.withGroups(List.of("core")))),
+            added.stream().map(Edit.PutDevice::new));
+
+    assertThat(lines).contains("lock device:" + LONG_NAME + 1);
+  }
+
+  /** An outline leaves so many new grants out, and with them which role they have. */
+  @KnownIssue
+  @Test
+  void andForNewGrantsWhoseRoleIsPutBack() {
+    var wider = new Role("night", 15, List.of(new Role.Rule(true, ".*")));
+    Stream<Edit> grants =
+        IntStream.rangeClosed(1, 200).mapToObj(it -> grant(LONG_NAME + it, "night"));
+
+    List<String> lines =
+        handOverAnOutlineOf(
+            Stream.concat(Stream.of(new Edit.PutRole(wider)), grants),
+            Stream.of(new Edit.PutRole(NIGHT)));
+
+    assertThat(lines).contains("remove grant:" + LONG_NAME + 1);
+  }
+
+  /** The restored state has the gifts, and the witness's view has neither change. */
+  private List<String> handOverAnOutlineOf(Stream<Edit> gifts, Stream<Edit> losses) {
+    state.apply(new DirectoryCommand.Found(job("first", 1), Level.NEWEST));
+    state
+        .mirror()
+        .step(new Delta.Edited(List.of(new Edit.PutRole(NIGHT), grant("older", "night"))));
+    lost.jumpTo(state.mirror().view());
+    var behind = new Mirror();
+    behind.jumpTo(lost.view());
+    Notices notices = Notices.of(lost);
+    var given = new Delta.Edited(gifts.toList());
+    state.mirror().step(given);
+    lost.step(given);
+    long basis = lost.index();
+    lost.step(new Delta.Edited(losses.toList()));
+    behind.accept(notices.outlineAfter(behind.index(), Level.NEWEST));
+    return new NoticedDenials(behind.knowledge(LocalLocks.NONE))
+        .addTo(state.mirror(), basis, new LockOrigins());
   }
 
   private static Edit grant(String name, String role) {

@@ -16,6 +16,7 @@ import latchkey.lab.Lab;
 import latchkey.lab.LabOptions;
 import latchkey.lab.demo.TestFleet;
 import latchkey.model.Totp;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -279,6 +280,18 @@ class UserCommandsIT {
     run(0, "apply --lab LAB " + record);
     run(1, "login --lab LAB --key-file HOME/rotor.key");
     run(0, "status");
+  }
+
+  @KnownIssue
+  @Test
+  void theReleaseOfOneLockSaysThatAnotherRemains() throws Exception {
+    long first = run(0, "lock --lab LAB --json job-18").json().get("index").asLong();
+    run(0, "lock --lab LAB --json job-18");
+
+    Result released = run(0, "unlock --lab LAB --lock " + first + " job-18");
+
+    run(0, "unlock --lab LAB job-18");
+    assertThat(released.out() + released.err()).contains("still locked");
   }
 
   @Test
