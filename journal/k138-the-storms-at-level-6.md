@@ -21,6 +21,19 @@ Every run is at full scale on 32 CPUs, with `--wan-rtt 80ms`. Builds and tests o
 
 A run of `restart-storm` at 28db36a8 was stopped during its set-up, to make room for the next.
 
+## The smaller drills, on the release's code
+
+These ran at 0c7f165b, each on CPUs of its own while other labs used the rest.
+
+| Workload, seed | CPUs | Verdict | What happened |
+|---|--:|---|---|
+| `overload --scale 0.7`, 41013 | 8 | Passed | No command was denied or took over 2 s from its send, and no mint timed out. An earlier run, at 0dae4d8d, was ended by our own time limit before its check |
+| `one-job --brief --scale 0.5`, 41017 | 4 | Passed its checker, and **misses the goal** | 596 of the others' 2,732 sessions were told to wait, beside 1,722 of the job's 2,825 |
+| `lost-region --scale 0.01 --wan-rtt 80ms`, 41016 | 4 | **Failed** | 224 good commands were denied. Every example was at the region's return |
+| The same | 16 | Passed | We ran it again only to learn whether CPU is the cause. The failure above stands, as a known issue |
+
+No full-size storm ran after 0dae4d8d. So the change that has all of a crowd's servers fetch for a silent witness has met no crowd.
+
 ## A survivor that was full
 
 With seed 41011 we added up the history by server, in steps of 2 s. One of west's two servers is killed at 82 s, and answers again at about 90 s. Its devices stay with the other.

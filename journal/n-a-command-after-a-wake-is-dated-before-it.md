@@ -10,7 +10,14 @@
 
 **Tests.** `ConnectionTest.oneThatCameAfterItsConnectionWasReadIsNotDatedBeforeThat`, and the case after it. `faults/denial-command-after-a-wake-is-dated-before-it.py` had three denials of three, and now has none. `revocation-held-connection-hides-a-commands-age.py` still exits 0.
 
-**Cost.** One more look at the clock for each read.
+**Cost.** One more look at the clock for each read. We timed 0dae4d8d and 5da20fcd in turn, three times each, with `bench/authorize.py` on 32 virtual CPUs. The later has this fix among others.
+
+| Thousands of commands a second | 0dae4d8d | 5da20fcd |
+|---|---|---|
+| 256 held connections | 210, 200, 218 | 192, 203, 170 |
+| A connection for each | 92, 88, 101 | 87, 94, 87 |
+
+The medians fell by 9% and 5%. The ranges overlap, and the host withheld most CPU in the later build's two slow runs, so the cost is not proven. Every answer was right.
 
 **What is left.** A connection that was idle through the pause has no such read, so two packets that come on it together just after the wake still count as old. The poll that did not report it knows better. Using that needs to know since when each socket was watched, and a mistake would make an owed denial late, so we did not build it. The README's line on a woken server covers it.
 
