@@ -32,7 +32,13 @@ These ran at 0c7f165b, each on CPUs of its own while other labs used the rest.
 | `lost-region --scale 0.01 --wan-rtt 80ms`, 41016 | 4 | **Failed** | 224 good commands were denied. Every example was at the region's return |
 | The same | 16 | Passed | We ran it again only to learn whether CPU is the cause. The failure above stands, as a known issue |
 
-No full-size storm ran after 0dae4d8d. So the change that has all of a crowd's servers fetch for a silent witness has met no crowd.
+## The crowd, on the release's code
+
+`crowd-storm --servers 300,2,2` with seed 90913 **failed** at 0c7f165b, alone on the machine. 153 good commands were denied, and 783 owed denials met closed ports or silence. The last server answered after 122 s.
+
+**82 commands were permitted under a retired name**, which none of the three earlier runs whose logs we kept had shown. The three examples are of one NX-OS shell. Its token was minted 0.9 s after the heal, under a sign-in's name, and its commands passed from 10 s after the heal.
+The report shows no mark on that token, and no revoked credential's command got a YES. We guess that a mark from the cut had retired the name, and that the region had not yet heard of it at the login.
+We did not trace it, and do not know whether the fault is the product's or the checker's, nor whether the changes since a04ce9b5 caused it.
 
 ## A survivor that was full
 
