@@ -50,7 +50,7 @@ The new design had been explored exhaustively, one line at a time. What remained
 Stalls of 40 to 80 s were added to look for a count of P2 violations that a drill had once made. They found none: a copy that waits past its token's or
 its receipt's minute is refused, and no refusal became a login.
 
-Some faults were left open: see [the simulation's page](../docs/simulation.md#invariants). At 4d1c5bf, 2 of 1,000 fresh seeds failed.
+Some faults were left open: see [the simulation's page](../docs/internals/simulation.md#invariants). At 4d1c5bf, 2 of 1,000 fresh seeds failed.
 
 One that could have broken P6 was fixed in bc63346. A record's id included its box's address only inside a network, so a stop that was resent after
 the box had left the network counted twice. Always including the address would have failed in the same way for a renumbered device, and never including it
@@ -61,7 +61,7 @@ would confuse two boxes. So the shard now keeps one form of the id, and looks fo
 When a shell that had expired under a small `remembered_shells` was permitted again, we took it for a stated limit of coarsening and widened the check.
 The drill's checker did not, and it was a fault. The check is narrow again.
 
-Some planted bugs survive the random runs, as [the simulation's page](../docs/simulation.md#planted-bugs) lists. For one, a guess that empties a shared line, the
+Some planted bugs survive the random runs, as [the simulation's page](../docs/internals/simulation.md#planted-bugs) lists. For one, a guess that empties a shared line, the
 cause is known: nothing sends a stop record that belongs to no shell. With such records it was caught within 20 seeds, but that traffic is not yet in the runs.
 
 Our own fix for a reused task id gave a stop from its start's second to any ended shell with that id, even one that a restart had ended long before. Seed 115 showed it.

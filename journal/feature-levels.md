@@ -11,7 +11,7 @@ nobody. The next changes, to shells, the audit trail and restores, all needed ne
 
 The directory commits a level, and it reaches every process through the feed, in order with the marks (a91a3b3). Everything
 is written at the committed level, and level 1 is byte for byte what 2775af4 wrote. An operator's command commits the next level once
-every known process supports it (1499899). [Formats](../docs/formats.md) has the rules.
+every known process supports it (1499899). [Formats](../docs/internals/formats.md) has the rules.
 
 Only this design was built. The alternatives below were set aside on reasoning, and have no measurements.
 

@@ -189,7 +189,7 @@ A held request costs the limit 9 µs, nearly all in the kernel, and Latchkey 14.
 
 ## Memory for shells
 
-A store member keeps each line that has a live login and no stop record, and [some more](../docs/shells.md).
+A store member keeps each line that has a live login and no stop record, and [some more](../docs/internals/shells.md).
 This is one shard's state machine after 8 hours of 3,000 logins a second, with a tenth of the devices sending no stop records.
 
 | Who logs in where | Live heap | A snapshot, on another thread | A login, from its mint to its records | 20,000 marks, one by one |

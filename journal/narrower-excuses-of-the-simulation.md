@@ -12,7 +12,7 @@ Six of its excuses accepted more than their limits need, and a seventh was meant
 | `Upgrade.mayBarThePlainName` | A mark must have hit a login | Nothing |
 | `RedemptionCheck.mayNeedAnotherRegionsWord` | A home must refuse its own token that expired at the host | Nothing, since [the product was fixed](bugs/n-an-undrained-home-asks-about-a-dead-token.md) first |
 
-[The manual](../docs/excuses.md#excuses-that-are-too-wide) lists what is still too wide.
+[The manual](../docs/internals/excuses.md#excuses-that-are-too-wide) lists what is still too wide.
 
 ## The new deadline is seldom tested
 

@@ -56,7 +56,7 @@ And at first a device that was renumbered while an earlier hand-over was due had
 
 ## The exploration
 
-[It](../docs/shells.md#exploring-edits) runs the real state machines, feed, snapshots and fetching. One story takes about 10 ms. We replay each from the start,
+[It](../docs/internals/shells.md#exploring-edits) runs the real state machines, feed, snapshots and fetching. One story takes about 10 ms. We replay each from the start,
 since copying a state through a snapshot would hide the faults that depend on a member not having restarted. At level 2 it finds both kinds of wrong answer
 within two edits, and a test keeps that so. On the repair it found nothing but the second cost above, and one fault of its own.
 At 63194e6 all 120,538 sequences of three edits, each with 23 faults, were clean. That took about 6 core-hours.

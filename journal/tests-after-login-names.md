@@ -56,7 +56,7 @@ No workload file has changed, and no seed of `RandomRunsTest`. Those seeds do pl
 | The drill's `mayPassForAStockSshd` | An excuse that was added after a failed run. It covers only denials, and less than the design allows. It stands for a known issue, `LinuxOffersTest.atItsFirstLoginOverTacacs` |
 | The drill's `needsACurrentName` | It excused, and after 2 s demanded, the refusal over RADIUS of an offered name that the shard rightly takes. It now holds only for a name that was not offered |
 | The drill's `keptUntilUs` | It excuses any denial after a stop once the login is a minute old. So the drill tests further sessions only within that minute. `RecordsTest` waits for three |
-| `Names.mayShareLines`, `Upgrade.mayBarThePlainName`, `doubtFromUs` | Each excuses more denials than the rules need, as [the list of excuses](../docs/excuses.md) says |
+| `Names.mayShareLines`, `Upgrade.mayBarThePlainName`, `doubtFromUs` | Each excuses more denials than the rules need, as [the list of excuses](../docs/internals/excuses.md) says |
 | `EditStory.hasARetiredName` | Called for, and only about good shells |
 | `LocalLockCheck.holdsOnlyARemovedBox`, for seed 101696349 | Sound. It accepts a lock on just the removed box's address within its network, which `LockedBoxesTest` demands. It excuses no permit |
 | Up to a fifth of the seeds now lose whole shards | They get no other crash of a member. `RECEIPT_MS` and `mayBeStale` excuse more only after such a loss |

@@ -47,7 +47,7 @@ Their `PERMITTED` assertions each tried one order of records. `RecordsTest` now 
 | `A_FRESH_LOGIN_WORKS_BESIDE_A_BAR` | C | `EVERY_REFUSAL_HAS_A_CAUSE` and `A_MINT_OFFERS_ITS_PLATFORMS_NAME` |
 | `THE_PLAIN_NAME_COMES_BACK` | B | The same after a close, and `A_RETIRED_NAME_IS_REFUSED` before one |
 | Both `P6` invariants about revoked shells | D | An edit no longer counts as a mark. A mark on a device counts for the boxes that its record has at that index. Idle connections, which were left out, are now in |
-| 27 planted bugs in the counting engine | | [Bugs in each rule of names](../docs/simulation.md#planted-bugs) |
+| 27 planted bugs in the counting engine | | [Bugs in each rule of names](../docs/internals/simulation.md#planted-bugs) |
 
 ## The independent check
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Builds Latchkey, then runs the linter and the tests side by side, each on CPUs of its own.
 
-A cluster test times its answers, so it fails if a neighbour takes its CPUs. See docs/testing.md.
+A cluster test times its answers, so it fails if a neighbour takes its CPUs.
+See docs/internals/testing.md.
 """
 
 import argparse

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs seeds of the deterministic simulation. See docs/simulation.md.
+# Runs seeds of the deterministic simulation. See docs/internals/simulation.md.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

@@ -29,4 +29,4 @@ The first two are from what we know of Linux, and were not tried.
 
 **Cost.** A good command in that place is denied if its server needs over 0.1 s, as it does for an uncached line in a far region.
 With its own shard, on a machine with no idle CPU, one command in four was.
-So `faults/denial-held-connection-misdates-a-good-command.py` now uses the server's own shard, and fails on a denial within 0.1 s, or if none of its three commands is permitted. The drill's checker [excuses](../../docs/excuses.md) that denial behind a later packet. A [second reader](../c-a-second-reading-of-changed-tests.md) added both conditions.
+So `faults/denial-held-connection-misdates-a-good-command.py` now uses the server's own shard, and fails on a denial within 0.1 s, or if none of its three commands is permitted. The drill's checker [excuses](../../docs/internals/excuses.md) that denial behind a later packet. A [second reader](../c-a-second-reading-of-changed-tests.md) added both conditions.

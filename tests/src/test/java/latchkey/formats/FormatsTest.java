@@ -31,7 +31,7 @@ class FormatsTest {
     lost.removeAll(found);
     assertThat(lost)
         .as(
-            "Shapes of level %d that have changed. Compare target/%s. Mark what is new with @Since; after a mere rename, correct the name in %s. See docs/formats.md.",
+            "Shapes of level %d that have changed. Compare target/%s. Mark what is new with @Since; after a mere rename, correct the name in %s. See docs/internals/formats.md.",
             level, file, PINNED.resolve(file))
         .isEmpty();
     if (level == Level.NEWEST) {

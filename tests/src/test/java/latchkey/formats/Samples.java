@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Folders as each release wrote them. See docs/formats.md. */
+/** Folders as each release wrote them. See docs/internals/formats.md. */
 public final class Samples {
   private static final Path RELEASES = Path.of("tests/src/test/resources/stored/releases");
   private static final Path FRESH = Path.of("target/stored");

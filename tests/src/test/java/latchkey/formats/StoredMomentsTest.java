@@ -105,7 +105,7 @@ class StoredMomentsTest {
     }
 
     assertThat(parts.addedBy(level))
-        .as("What no sample holds. See docs/formats.md.")
+        .as("What no sample holds. See docs/internals/formats.md.")
         .isNotEmpty()
         .filteredOn(part -> !parts.held().contains(part) && !NEVER_STORED.contains(part))
         .isEmpty();

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Every sequence of a few edits to a small inventory, with every fault at every point. See {@link
- * EditStory} for the traffic and the checks, and docs/shells.md for how to run them all.
+ * EditStory} for the traffic and the checks, and docs/internals/shells.md for how to run them all.
  */
 class InventoryExplorationTest {
   private record Plot(Platform platform, InventoryEdit first, List<InventoryEdit> edits) {}

@@ -23,7 +23,7 @@ import latchkey.drill.history.Lateness;
 import latchkey.drill.history.Usage;
 import latchkey.drill.workload.Fault;
 
-/** The report's JSON. {@code docs/checker.md} defines each field. */
+/** The report's JSON. {@code docs/internals/checker.md} defines each field. */
 record Figures(
     int version,
     String workload,

@@ -2,7 +2,10 @@ package latchkey.drill.workload;
 
 import java.util.List;
 
-/** A workload file, already scaled. The components are its keys, which docs/drills.md explains. */
+/**
+ * A workload file, already scaled. The components are its keys, which docs/internals/drills.md
+ * explains.
+ */
 public record Workload(
     String name,
     long seed,
