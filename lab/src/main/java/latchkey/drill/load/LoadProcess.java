@@ -41,7 +41,7 @@ import latchkey.wire.Level;
  * One part of a drill's load: {@link #prepare}, then {@link #run} from a time common to all parts.
  */
 public final class LoadProcess implements AutoCloseable {
-  /** Far longer than any request that started before the run closed can take. */
+  /** Once the run has closed, far longer than any request, or one login's last probes, can take. */
   private static final long WIND_DOWN_LIMIT_US = 60 * SECOND;
 
   private static final long PREPARATION_LIMIT_US = 900 * SECOND;
@@ -144,8 +144,12 @@ public final class LoadProcess implements AutoCloseable {
 
   private void writeUntilQuiet(Clock clock, HistoryWriter history)
       throws IOException, InterruptedException {
+    long lastEndedUs = plan.closingUs();
     while (clock.nowUs() < plan.closingUs() || recorder.unfinished() > 0) {
-      if (clock.nowUs() > plan.closingUs() + WIND_DOWN_LIMIT_US) {
+      if (!unwritten.isEmpty()) {
+        lastEndedUs = Math.max(lastEndedUs, clock.nowUs());
+      }
+      if (clock.nowUs() > lastEndedUs + WIND_DOWN_LIMIT_US) {
         throw new IllegalStateException(
             recorder.unfinished() + " requests or sessions never ended");
       }

@@ -21,6 +21,8 @@ final class Network {
   /** Whether devices are named in what they send, instead of by their source address. */
   final boolean proxied;
 
+  final LastProbes lastProbes;
+
   private final Stage stage;
   private final List<InetSocketAddress> tacacs;
   private final List<InetSocketAddress> radius;
@@ -29,6 +31,7 @@ final class Network {
   Network(Stage stage, boolean proxied) {
     this.stage = stage;
     this.proxied = proxied;
+    lastProbes = new LastProbes(stage.reactor());
     var servers = stage.plan().lab().servers();
     tacacs = servers.stream().map(server -> address(server.tacacs())).toList();
     radius = servers.stream().map(server -> address(server.radius())).toList();

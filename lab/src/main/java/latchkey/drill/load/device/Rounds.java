@@ -13,19 +13,25 @@ import latchkey.drill.load.plan.Servers;
 import latchkey.drill.load.plan.Stage;
 import org.jspecify.annotations.Nullable;
 
-/** Probes one login on every server of its region, round after round. */
+/**
+ * Probes one login on every server of its region, round after round. With many servers a round is
+ * {@link Spread}, so that the load never opens hundreds of connections in one moment.
+ */
 final class Rounds {
   /** Ends every pause between rounds in time for a last round after the run. */
   private static final long LAST_ROUND_US = 2_500 * MILLISECOND;
-
-  private static final long SOCKET_WAIT_US = MILLISECOND;
 
   private final Shell shell;
   private final Stage stage;
   private final Servers servers;
   private final @Nullable Exchange[] latest;
   private final boolean[] waiting;
-  private boolean awaitsASocket;
+
+  /** Drawn for each login, so that no server is always the last to be probed after a mark. */
+  private final int firstBurst;
+
+  private int burstsToCome;
+  private int probesToCome;
 
   Rounds(Shell shell) {
     this.shell = shell;
@@ -33,11 +39,15 @@ final class Rounds {
     this.servers = shell.keepers();
     this.latest = new Exchange[servers.count()];
     this.waiting = new boolean[servers.count()];
+    int bursts = new Spread(servers.count(), 0).bursts();
+    this.firstBurst = bursts == 1 ? 0 : stage.random().nextInt(bursts);
   }
 
   /** Calls back once no probe is in flight, so that none can cross the session's stop record. */
   void whenQuiet(Runnable then) {
-    if (awaitsASocket || IntStream.range(0, waiting.length).anyMatch(slot -> waiting[slot])) {
+    if (probesToCome > 0
+        || burstsToCome > 0
+        || IntStream.range(0, waiting.length).anyMatch(slot -> waiting[slot])) {
       stage.reactor().after(20 * MILLISECOND, () -> whenQuiet(then));
     } else {
       then.run();
@@ -53,7 +63,7 @@ final class Rounds {
           then.run();
         };
     // By now everything that one change hit has joined, and a crowd's first rounds are spread out.
-    stage.reactor().after(0, () -> after(stage.upTo(pace.crowdingUs()), pace, done, end));
+    stage.reactor().after(0, () -> after(stage.upTo(spreadAt(pace).gapUs()), pace, done, end));
   }
 
   /** Whether the latest answer of any server is a permit, or it has given none yet. */
@@ -90,41 +100,73 @@ final class Rounds {
               if (done.getAsBoolean()) {
                 end.run();
               } else {
-                round(0, stage.nowUs(), dueUs >= lastUs);
+                if (dueUs < lastUs) {
+                  round(spreadAt(pace), lastUs);
+                } else {
+                  lastRound();
+                }
                 after(pace.roundUs(), pace, done, end);
               }
             });
   }
 
-  /**
-   * Every login's last round comes within one second, which with hundreds of servers may take all
-   * the sockets. The rest of it then waits for one, but is tried regardless before the load closes.
-   */
-  private void round(int fromSlot, long dueUs, boolean isLast) {
-    int command = stage.plan().probeCommand();
-    boolean wasHeld = awaitsASocket;
-    awaitsASocket = false;
-    for (int i = fromSlot; i < servers.count(); i++) {
-      int slot = i;
-      long againUs = stage.nowUs() + SOCKET_WAIT_US;
-      if (isLast && stage.reactor().isOutOfSockets() && stage.isOpenAt(againUs)) {
-        awaitsASocket = true;
-        shell.at(againUs, () -> round(slot, dueUs, true));
-        return;
-      }
-      if (!waiting[slot]) {
-        waiting[slot] = true;
-        shell.askOnly(
-            servers.get(slot),
-            shell.dialect.request(Kind.PROBE, command),
-            Kind.PROBE,
-            command,
-            wasHeld ? dueUs : stage.nowUs(),
-            probe -> {
-              waiting[slot] = false;
-              latest[slot] = probe;
-            });
-      }
+  private Spread spreadAt(Pace pace) {
+    return new Spread(servers.count(), pace.crowdingUs());
+  }
+
+  /** A burst that would come after {@code lastUs} is left to the last round. */
+  private void round(Spread spread, long lastUs) {
+    long beganUs = stage.nowUs();
+    probeAll(spread, 0);
+    for (int n = 1; n < spread.bursts() && beganUs + n * spread.gapUs() < lastUs; n++) {
+      int burst = n;
+      burstsToCome++;
+      shell.at(
+          beganUs + burst * spread.gapUs(),
+          () -> {
+            burstsToCome--;
+            probeAll(spread, burst);
+          });
     }
+  }
+
+  private void probeAll(Spread spread, int burst) {
+    spread.slotsOf((firstBurst + burst) % spread.bursts()).forEach(it -> probe(it, stage.nowUs()));
+  }
+
+  private void lastRound() {
+    probesToCome += servers.count();
+    long dueUs = stage.nowUs();
+    shell.hold();
+    shell.lastProbes.add(
+        IntStream.range(0, servers.count())
+            .<Runnable>mapToObj(slot -> () -> probeLast(slot, dueUs))
+            .iterator());
+  }
+
+  private void probeLast(int slot, long dueUs) {
+    probesToCome--;
+    probe(slot, dueUs);
+    if (slot == servers.count() - 1) {
+      shell.release();
+    }
+  }
+
+  private void probe(int slot, long dueUs) {
+    if (waiting[slot]) {
+      return;
+    }
+    waiting[slot] = true;
+    int command = stage.plan().probeCommand();
+    shell.askOnly(
+        servers.get(slot),
+        shell.dialect.request(Kind.PROBE, command),
+        Kind.PROBE,
+        command,
+        dueUs,
+        probe -> {
+          waiting[slot] = false;
+          latest[slot] = probe;
+        });
   }
 }

@@ -17,6 +17,7 @@ final class Shell {
   final Device device;
   final Dialect dialect;
   final Session session;
+  final LastProbes lastProbes;
 
   private final Network network;
   private final int terminal;
@@ -27,6 +28,7 @@ final class Shell {
   Shell(Stage stage, Network network, Login login, Dialect dialect, Session session) {
     this.stage = stage;
     this.network = network;
+    this.lastProbes = network.lastProbes;
     this.device = login.device();
     this.terminal = login.terminal();
     this.dialect = dialect;
