@@ -164,6 +164,28 @@
           </execution>
         </executions>
       </plugin>
+      <!-- Lists each library that the archive holds, with its licence and its home page. -->
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>license-maven-plugin</artifactId>
+        <version>2.7.0</version>
+        <executions>
+          <execution>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>add-third-party</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${root}/target</outputDirectory>
+              <excludedGroups>latchkey</excludedGroups>
+              <excludedScopes>test</excludedScopes>
+              <failOnMissing>true</failOnMissing>
+              <force>true</force>
+              <sortArtifactByName>true</sortArtifactByName>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
         <version>3.7.1</version>
@@ -190,12 +212,25 @@
           </execution>
         </executions>
       </plugin>
-      <!-- Records the ahead-of-time cache. Latchkey runs without one, so a failure stops nothing. -->
       <plugin>
         <groupId>org.codehaus.mojo</groupId>
         <artifactId>exec-maven-plugin</artifactId>
         <version>3.6.4</version>
         <executions>
+          <execution>
+            <id>checksum</id>
+            <phase>package</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>sha256sum</executable>
+              <workingDirectory>${root}/target</workingDirectory>
+              <commandlineArgs>latchkey-${project.version}.tar.gz</commandlineArgs>
+              <outputFile>${root}/target/latchkey-${project.version}.tar.gz.sha256</outputFile>
+            </configuration>
+          </execution>
+          <!-- Records the ahead-of-time cache. Latchkey runs without one, so a failure stops nothing. -->
           <execution>
             <phase>package</phase>
             <goals>

@@ -18,6 +18,10 @@
       <source>${root}/target/latchkey-server.jar</source>
       <fileMode>0644</fileMode>
     </file>
+    <file>
+      <source>${root}/target/THIRD-PARTY.txt</source>
+      <fileMode>0644</fileMode>
+    </file>
   </files>
   <fileSets>
     <fileSet>
@@ -30,6 +34,7 @@
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>journal/**</include>
       </includes>
       <excludes>
         <exclude>deploy/archive.xml</exclude>

@@ -1,5 +1,7 @@
 #!/usr/bin/env python3
-"""Checks that each link in the manual leads to a file of this checkout, and to a heading in it.
+"""Checks that each link in the manual leads to a file, and to a heading in it.
+
+    scripts/check_links.py [FOLDER]    # an unpacked release, in place of this checkout
 
 The journal's entries are left out, since they tell how things once stood. No web link is followed.
 """
@@ -33,12 +35,17 @@ def broken_links(page: Path) -> Iterator[str]:
 
 
 def main() -> int:
-    listing = ["git", "ls-files", "*.md", ":!journal"]
-    pages = subprocess.check_output(listing, cwd=ROOT, text=True).splitlines()
+    if sys.argv[1:]:
+        root = Path(sys.argv[1])
+        names = [str(page.relative_to(root)) for page in root.rglob("*.md")]
+    else:
+        root = ROOT
+        names = subprocess.check_output(["git", "ls-files", "*.md"], cwd=root, text=True).split()
+    pages = [name for name in names if not name.startswith("journal/")]
     faults = [
         f"{page}: nothing is at {link}"
         for page in [*pages, "journal/README.md"]
-        for link in broken_links(ROOT / page)
+        for link in broken_links(root / page)
     ]
     print("\n".join(faults) or f"The links of {len(pages)} pages hold.")
     return 1 if faults else 0

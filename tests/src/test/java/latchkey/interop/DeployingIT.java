@@ -19,7 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 class DeployingIT {
   private static final Path PAGE = Path.of("docs/deploying.md");
   private static final Pattern SHELL_BLOCK = Pattern.compile("(?s)```sh\n(.*?)```");
-  private static final Pattern UNPACK = Pattern.compile("tar -xzf (\\S+)\ncd \\S+\n");
+  private static final Pattern UNPACK =
+      Pattern.compile("sha256sum --check (\\S+)\ntar -xzf (\\S+)\ncd \\S+\n");
   private static final String CLEAN_UP =
       """
       trap 'kill $(jobs -p) 2>/dev/null || true; wait
@@ -58,10 +59,27 @@ class DeployingIT {
     assertThat(run(unpacking() + steps)).contains("Every answer was right");
   }
 
+  @Test
+  void theArchiveHasNoDeadLinkAndNamesEachOfItsLibraries() throws Exception {
+    Files.copy(Path.of("scripts/check_links.py"), home.resolve("check_links.py"));
+    String steps =
+        """
+        python3 ~/check_links.py .
+        for jar in $(ls lib | grep -v ^latchkey-); do
+          name=${jar%%-[0-9]*}
+          grep -q ":$name:" THIRD-PARTY.txt || echo "unlisted: $jar"
+        done
+        """;
+
+    assertThat(run(unpacking() + steps)).contains("pages hold").doesNotContain("unlisted");
+  }
+
   /** Puts the archive in the home folder, and returns the page's commands that unpack it. */
   private String unpacking() throws IOException {
     var unpack = UNPACK.matcher(Files.readString(PAGE)).results().findFirst().orElseThrow();
-    Files.copy(Path.of("target", unpack.group(1)), home.resolve(unpack.group(1)));
+    for (String file : List.of(unpack.group(1), unpack.group(2))) {
+      Files.copy(Path.of("target", file), home.resolve(file));
+    }
     return unpack.group();
   }
 
