@@ -845,12 +845,13 @@ components:
         password_hash: {type: string, description: Argon2id in PHC form.}
         totp_secret: {type: string, description: Base32.}
         keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
-        admin_rights: {type: array, items: {type: string, enum: [read, revoke, unlock, invite, inventory, sync]}}
+        admin_rights: {type: array, items: {type: string, enum: [read, revoke, unlock, invite, inventory, sync, extend]}}
         invite_groups: {type: array, items: {type: string}, description: It may invite engineers who have the grants of these groups.}
         sync_groups: {type: array, items: {type: string}}
         sso: {$ref: "#/components/schemas/Identity"}
         synced: {$ref: "#/components/schemas/Keeper"}
         aliases: {type: array, items: {type: string}, description: "Other names that an upstream takes for the same person. If it is left out, they stay."}
+        emergency_keys: {type: array, items: {type: string}, description: "OpenSSH public keys, as in authorized_keys. If it is left out, they stay."}
     Identity:
       type: object
       description: Who the engineer is at the provider. An empty one removes it.
@@ -989,6 +990,7 @@ components:
         from: {type: string, format: date-time}
         until: {type: string, format: date-time}
         on_request: {$ref: "#/components/schemas/OnRequestSpec"}
+        emergency: {type: boolean, description: "An emergency sign-in has this grant, and an ordinary one does not."}
     OnRequestSpec:
       type: object
       required: [longest]
@@ -1097,6 +1099,7 @@ components:
         invite_groups: {type: array, items: {type: string}}
         sync_groups: {type: array, items: {type: string}}
         aliases: {type: array, items: {type: string}}
+        emergency_keys: {type: array, items: {type: string}}
         sso: {type: object, properties: {issuer: {type: string}, subject: {type: string}}}
         synced: {type: object, properties: {by: {type: string}, id: {type: string}}}
         groups: {type: array, items: {type: string}}
@@ -1119,6 +1122,7 @@ components:
         from: {type: string, format: date-time}
         until: {type: string, format: date-time}
         on_request: {$ref: "#/components/schemas/OnRequestSpec"}
+        emergency: {type: boolean, description: "An emergency sign-in has this grant, and an ordinary one does not."}
         attributes: {type: array, items: {$ref: "#/components/schemas/Attributes"}}
         looks_up_before_login: {type: boolean}
         checks_are_advice: {type: boolean}

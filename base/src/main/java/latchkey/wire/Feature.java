@@ -214,6 +214,9 @@ public enum Feature {
   /** A principal can have other names at an upstream, which its marks hit too. */
   ALIASES(7),
 
+  /** An engineer can sign in by SSH key inside a cut, and two can extend that past the ceiling. */
+  EMERGENCY_ACCESS(7),
+
   /** A server polls only the shard that takes its audit records, and seldom the others. */
   AUDIT_HOLDERS(7);
 

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param allDeviceGroups a device must be in each of these
  * @param from a time with its offset, as in RFC 3339. So is {@code until}
+ * @param emergency an emergency sign-in has it, and an ordinary one does not
  */
 public record GrantSpec(
     String name,
@@ -20,13 +21,14 @@ public record GrantSpec(
     @Nullable List<String> fromAddresses,
     @Nullable String from,
     @Nullable String until,
-    @Nullable OnRequestSpec onRequest) {
+    @Nullable OnRequestSpec onRequest,
+    @Nullable Boolean emergency) {
   /** With this, the grant gives nothing until a request is approved. */
   public record OnRequestSpec(
       @Nullable List<String> approvers, @Nullable List<String> approverGroups, String longest) {}
 
   public GrantSpec(
       String name, List<String> principalGroups, List<String> deviceGroups, String role) {
-    this(name, principalGroups, deviceGroups, role, null, null, null, null, null, null, null);
+    this(name, principalGroups, deviceGroups, role, null, null, null, null, null, null, null, null);
   }
 }

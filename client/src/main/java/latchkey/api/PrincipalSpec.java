@@ -7,14 +7,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An engineer or a job. A password, code secret, key list, {@code sso}, {@code synced} or list of
- * aliases that is left out stays as it is.
+ * aliases or of emergency keys that is left out stays as it is.
  *
  * @param kind {@code engineer} or {@code job}
  * @param passwordHash Argon2id, as a PHC string
  * @param totpSecret base32
- * @param adminRights any of read, revoke, unlock, invite, inventory and sync
+ * @param adminRights any of read, revoke, unlock, invite, inventory, sync and extend
  * @param inviteGroups it may invite engineers who have the grants of these groups
  * @param aliases other names that an upstream takes for the same person
+ * @param emergencyKeys OpenSSH public keys, as in {@code authorized_keys}
  */
 public record PrincipalSpec(
     String name,
@@ -29,7 +30,8 @@ public record PrincipalSpec(
     @Nullable List<String> syncGroups,
     @Nullable Identity sso,
     @Nullable Keeper synced,
-    @Nullable List<String> aliases) {
+    @Nullable List<String> aliases,
+    @Nullable List<String> emergencyKeys) {
   /** Who the engineer is at the company's provider. With neither field, nobody. */
   public record Identity(@Nullable String issuer, @Nullable String subject) {}
 
@@ -57,6 +59,7 @@ public record PrincipalSpec(
         keys,
         adminRights,
         inviteGroups,
+        null,
         null,
         null,
         null,

@@ -77,6 +77,8 @@ public record Restore(
     private static Known of(String name, Optional<Hashed> hashed) {
       Feature needed =
           switch (hashed.orElse(null)) {
+            case OfAccount it when it.principal().usesEmergencyAccess() -> Feature.EMERGENCY_ACCESS;
+            case OfGrant it when it.grant().emergency() -> Feature.EMERGENCY_ACCESS;
             case OfAccount it when !it.principal().aliases().isEmpty() -> Feature.ALIASES;
             case OfAccount it when it.principal().usesCompanyIdentities() ->
                 Feature.COMPANY_IDENTITIES;

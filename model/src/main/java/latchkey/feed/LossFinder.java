@@ -199,7 +199,8 @@ final class LossFinder {
             next.allDeviceGroups(),
             next.conditions(),
             next.onRequest(),
-            next.request()));
+            next.request(),
+            next.emergency()));
   }
 
   /** Adds what the old grant covers and the kept one does not. */

@@ -315,6 +315,8 @@ public final class EstateEditor {
       if (oldSso.isPresent() && !oldSso.equals(principal.sso())) {
         left.add(old.principal());
         ended.add(Subject.principal(principal.name()));
+      } else if (!old.principal().emergencyKeys().stream().allMatch(principal::hasEmergencyKey)) {
+        ended.add(Subject.principal(principal.name()));
       }
       accounts.put(
           principal.name(), new Account(principal, old.enrolment(), old.keys(), old.rank()));
@@ -325,8 +327,19 @@ public final class EstateEditor {
     } else {
       removePrincipal(principal.name());
       accounts.put(
-          principal.name(), new Account(principal, Optional.empty(), List.of(), newRank()));
+          principal.name(),
+          new Account(withoutTheKeysOf(old, principal), Optional.empty(), List.of(), newRank()));
     }
+  }
+
+  /** The last holder of a name must not sign in as the next. */
+  private static Principal withoutTheKeysOf(@Nullable Account former, Principal principal) {
+    return former == null
+        ? principal
+        : principal.withEmergencyKeys(
+            principal.emergencyKeys().stream()
+                .filter(key -> !former.principal().hasEmergencyKey(key))
+                .toList());
   }
 
   private int newRank() {

@@ -181,6 +181,7 @@ public record Inviter(String name, List<String> groups, @Since(6) List<String> k
             || (groups.containsAll(other.deviceGroupsToNarrow())
                 && Set.copyOf(grant.devices()).containsAll(other.devices())))
         && other.allDeviceGroups().containsAll(grant.allDeviceGroups())
+        && grant.emergency() == other.emergency()
         && grant.conditions().include(other.conditions())
         && (grant.onRequest().isEmpty() || other.onRequest().isPresent());
   }

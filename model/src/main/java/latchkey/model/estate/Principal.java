@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import latchkey.model.Names;
 import latchkey.model.Refused;
+import latchkey.model.credentials.SshKey;
 import latchkey.model.credentials.SsoIdentity;
 import latchkey.model.policy.AdminRight;
 import latchkey.wire.Since;
@@ -17,6 +18,7 @@ import latchkey.wire.Since;
  * @param syncGroups the groups that its sync may give and take
  * @param sso who may sign in as this engineer through the company's provider
  * @param aliases other names that an upstream takes for the same person
+ * @param emergencyKeys with which this engineer may sign in to a region that is cut off
  */
 public record Principal(
     String name,
@@ -28,7 +30,9 @@ public record Principal(
     @Since(5) List<String> syncGroups,
     @Since(5) Optional<SsoIdentity> sso,
     @Since(5) Optional<Synced> synced,
-    @Since(7) List<String> aliases) {
+    @Since(7) List<String> aliases,
+    @Since(7) List<SshKey> emergencyKeys) {
+  private static final int MAX_EMERGENCY_KEYS = 8;
   private static final int MAX_ALIASES = 16;
   private static final int MAX_SYNC_GROUPS = 1000;
 
@@ -62,6 +66,14 @@ public record Principal(
     if (aliases.size() > MAX_ALIASES) {
       throw Refused.invalid("There are more than " + MAX_ALIASES + " aliases.");
     }
+    emergencyKeys = List.copyOf(emergencyKeys);
+    if (emergencyKeys.size() > MAX_EMERGENCY_KEYS) {
+      throw Refused.invalid("There are more than " + MAX_EMERGENCY_KEYS + " emergency_keys.");
+    }
+    if (kind != Kind.ENGINEER
+        && (!emergencyKeys.isEmpty() || adminRights.contains(AdminRight.EXTEND))) {
+      throw Refused.invalid("Only an engineer has 'emergency_keys' or the admin right extend.");
+    }
     boolean invites = adminRights.contains(AdminRight.INVITE);
     if (!invites && !inviteGroups.isEmpty()) {
       throw Refused.invalid("'invite_groups' goes with the admin right invite.");
@@ -74,7 +86,7 @@ public record Principal(
     }
   }
 
-  /** One with no aliases. */
+  /** One with no aliases and no emergency keys. */
   public Principal(
       String name,
       Kind kind,
@@ -85,7 +97,18 @@ public record Principal(
       List<String> syncGroups,
       Optional<SsoIdentity> sso,
       Optional<Synced> synced) {
-    this(name, kind, groups, admin, adminRights, inviteGroups, syncGroups, sso, synced, List.of());
+    this(
+        name,
+        kind,
+        groups,
+        admin,
+        adminRights,
+        inviteGroups,
+        syncGroups,
+        sso,
+        synced,
+        List.of(),
+        List.of());
   }
 
   /** One that has nothing to do with the company's provider or directory. */
@@ -130,12 +153,47 @@ public record Principal(
         syncGroups,
         newSso,
         newSynced,
-        aliases);
+        aliases,
+        emergencyKeys);
   }
 
   public Principal withAliases(List<String> others) {
     return new Principal(
-        name, kind, groups, admin, adminRights, inviteGroups, syncGroups, sso, synced, others);
+        name,
+        kind,
+        groups,
+        admin,
+        adminRights,
+        inviteGroups,
+        syncGroups,
+        sso,
+        synced,
+        others,
+        emergencyKeys);
+  }
+
+  public Principal withEmergencyKeys(List<SshKey> keys) {
+    return new Principal(
+        name,
+        kind,
+        groups,
+        admin,
+        adminRights,
+        inviteGroups,
+        syncGroups,
+        sso,
+        synced,
+        aliases,
+        keys);
+  }
+
+  public boolean hasEmergencyKey(SshKey key) {
+    return emergencyKeys.stream().anyMatch(key::isTheSameAs);
+  }
+
+  /** Whether it needs {@link latchkey.wire.Feature#EMERGENCY_ACCESS}. */
+  public boolean usesEmergencyAccess() {
+    return !emergencyKeys.isEmpty() || adminRights.contains(AdminRight.EXTEND);
   }
 
   /** Whether it is an admin, or has any admin right. */

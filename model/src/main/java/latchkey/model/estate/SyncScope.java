@@ -24,6 +24,7 @@ public record SyncScope(Principal job, Policy policy) {
    */
   public boolean hasMoreThanItGives(Principal engineer) {
     return engineer.isPrivileged()
+        || !engineer.emergencyKeys().isEmpty()
         || policy.names(engineer)
         || !groupsFromAnAdmin(engineer).isEmpty();
   }
@@ -60,6 +61,7 @@ public record SyncScope(Principal job, Policy policy) {
    */
   private boolean inheritsNoGrant(Principal old, Principal engineer) {
     return !engineer.isPrivileged()
+        && old.emergencyKeys().containsAll(engineer.emergencyKeys())
         && groupsFromAnAdmin(engineer).isEmpty()
         && (engineer.sso().isEmpty() || !EstateEditor.isTheSame(old, engineer));
   }

@@ -15,7 +15,10 @@ public enum AdminRight {
   INVENTORY,
   /** Add, change and remove the engineers that it keeps in step with the company's directory. */
   @Since(5)
-  SYNC;
+  SYNC,
+  /** Together with a second person, keep emergency grants working past the ceiling. */
+  @Since(7)
+  EXTEND;
 
   public String word() {
     return Names.fold(name());

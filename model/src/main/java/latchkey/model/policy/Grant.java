@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import latchkey.model.Names;
+import latchkey.model.Refused;
 import latchkey.model.estate.Device;
 import latchkey.model.estate.Principal;
 import latchkey.wire.Since;
@@ -16,6 +17,7 @@ import latchkey.wire.Since;
  *
  * @param allDeviceGroups a device must also be in each of these. They are enough by themselves if
  *     the grant has no other groups or names of devices
+ * @param emergency an emergency sign-in has it, and an ordinary one does not
  */
 public record Grant(
     String name,
@@ -27,7 +29,8 @@ public record Grant(
     @Since(5) List<String> allDeviceGroups,
     @Since(5) Conditions conditions,
     @Since(5) Optional<OnRequest> onRequest,
-    @Since(5) Optional<AccessRequest> request) {
+    @Since(5) Optional<AccessRequest> request,
+    @Since(7) boolean emergency) {
   public Grant {
     name = Names.label("grant", name);
     principalGroups = Names.groups(principalGroups, true);
@@ -36,6 +39,36 @@ public record Grant(
     principals = Names.sorted(principals, Names::principal);
     devices = Names.sorted(devices, Names::device);
     allDeviceGroups = Names.groups(allDeviceGroups, false);
+    if (emergency && onRequest.isPresent()) {
+      throw Refused.invalid(
+          "No request can be approved in a cut, so give either 'emergency' or 'on_request'.");
+    }
+  }
+
+  /** One for ordinary sign-ins. */
+  public Grant(
+      String name,
+      List<String> principalGroups,
+      List<String> deviceGroups,
+      String role,
+      List<String> principals,
+      List<String> devices,
+      List<String> allDeviceGroups,
+      Conditions conditions,
+      Optional<OnRequest> onRequest,
+      Optional<AccessRequest> request) {
+    this(
+        name,
+        principalGroups,
+        deviceGroups,
+        role,
+        principals,
+        devices,
+        allDeviceGroups,
+        conditions,
+        onRequest,
+        request,
+        false);
   }
 
   /** One that goes by groups alone, and always holds. */
@@ -60,7 +93,23 @@ public record Grant(
         && allDeviceGroups.isEmpty()
         && conditions.equals(Conditions.NONE)
         && onRequest.isEmpty()
-        && request.isEmpty();
+        && request.isEmpty()
+        && !emergency;
+  }
+
+  public Grant forEmergencies() {
+    return new Grant(
+        name,
+        principalGroups,
+        deviceGroups,
+        role,
+        principals,
+        devices,
+        allDeviceGroups,
+        conditions,
+        onRequest,
+        request,
+        true);
   }
 
   /** Whether it is about these two. {@link Policy#isInForce} says whether it gives anything. */
@@ -117,7 +166,8 @@ public record Grant(
         conditions,
         onRequest.map(
             it -> new OnRequest(less(it.approvers(), gone), it.approverGroups(), it.longestMs())),
-        request);
+        request,
+        emergency);
   }
 
   public boolean isForAnyOf(List<String> groups) {

@@ -21,7 +21,8 @@ public enum Need {
   MARK(AdminRight.REVOKE, AdminRight.UNLOCK),
   INVITE(AdminRight.INVITE),
   EDIT_DEVICES(AdminRight.INVENTORY),
-  SYNC(AdminRight.SYNC);
+  SYNC(AdminRight.SYNC),
+  EXTEND(AdminRight.EXTEND);
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of gives an immutable list.
   private final List<AdminRight> anyOf;

@@ -13,11 +13,21 @@ import org.jspecify.annotations.Nullable;
  * @param timeMs in group time
  * @param remoteAddress the user's, as the device gave it. Null before a device has spoken, and then
  *     any address is taken to be possible
+ * @param emergency only the grants for emergencies count, in place of all the others
  */
-public record Occasion(long timeMs, @Nullable String remoteAddress) {
+public record Occasion(long timeMs, @Nullable String remoteAddress, boolean emergency) {
   /** An address in brackets, one of IPv4 before a port, or any first word. */
   private static final Pattern ADDRESS =
       Pattern.compile("\\[([^]%]+)[^]]*](?::\\d+)?(?!\\S)|([\\d.]+):\\d+(?!\\S)|([^\\s%]+)");
+
+  /** For an ordinary sign-in. */
+  public Occasion(long timeMs, @Nullable String remoteAddress) {
+    this(timeMs, remoteAddress, false);
+  }
+
+  public Occasion inAnEmergency(boolean isInOne) {
+    return isInOne == emergency ? this : new Occasion(timeMs, remoteAddress, isInOne);
+  }
 
   /** The part of {@link #remoteAddress} that may be an address. Devices add a port, or more. */
   static String addressIn(String remoteAddress) {
@@ -33,7 +43,7 @@ public record Occasion(long timeMs, @Nullable String remoteAddress) {
             || Feature.ADDRESS_SPELLINGS.isOnAt(level)
             || Conditions.hostAt(remoteAddress).isPresent()
         ? this
-        : new Occasion(timeMs, "");
+        : new Occasion(timeMs, "", emergency);
   }
 
   public static Occasion at(long timeMs) {

@@ -129,7 +129,9 @@ public final class Policy {
 
   /** Whether a grant that covers the two gives its role. A request holds within its rule alone. */
   public boolean isInForce(Grant grant, Principal principal, Device device, Occasion occasion) {
-    if (grant.onRequest().isPresent() || !grant.conditions().holdOn(occasion)) {
+    if (grant.emergency() != occasion.emergency()
+        || grant.onRequest().isPresent()
+        || !grant.conditions().holdOn(occasion)) {
       return false;
     }
     return grant.request().isEmpty()
@@ -161,7 +163,7 @@ public final class Policy {
   }
 
   private Set<String> rolesOf(Principal principal, Device device, Occasion occasion) {
-    Set<String> plain = index().roles(principal, device);
+    Set<String> plain = occasion.emergency() ? Set.of() : index().roles(principal, device);
     List<Grant> others = index().narrow.find(principal, device, occasion);
     if (others.isEmpty()) {
       return plain;

@@ -51,7 +51,11 @@ final class GrantSpecs {
                 timeMs(spec.from(), "from"),
                 timeMs(spec.until(), "until")),
             Optional.ofNullable(spec.onRequest()).map(GrantSpecs::onRequest),
-            Optional.empty());
+            Optional.empty(),
+            Boolean.TRUE.equals(spec.emergency()));
+    if (grant.emergency()) {
+      IdentitySpecs.requireEmergencyAccess(level);
+    }
     if (!grant.isPlain() && !Feature.CHANGE_WINDOWS.isOnAt(level)) {
       throw Refused.invalid(
           "Names and conditions in a grant need feature level 5. Run: latchkey upgrade");
@@ -80,7 +84,8 @@ final class GrantSpecs {
                         it.approvers(),
                         it.approverGroups(),
                         Settings.spellDuration(it.longestMs())))
-            .orElse(null));
+            .orElse(null),
+        grant.emergency() ? true : null);
   }
 
   /** 0 if none is given. */

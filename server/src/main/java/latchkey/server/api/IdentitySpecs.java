@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import latchkey.api.PrincipalSpec;
 import latchkey.model.Names;
 import latchkey.model.Refused;
+import latchkey.model.credentials.SshKey;
 import latchkey.model.credentials.SsoIdentity;
 import latchkey.model.estate.Account;
 import latchkey.model.estate.Principal;
@@ -59,6 +60,19 @@ final class IdentitySpecs {
       throw Refused.invalid("'aliases' needs feature level 7. Run: latchkey upgrade");
     }
     return given.stream().map(it -> Specs.required(it, "aliases")).toList();
+  }
+
+  /** The same. */
+  static List<SshKey> emergencyKeys(@Nullable List<String> given, Optional<Principal> stored) {
+    return given == null
+        ? stored.map(Principal::emergencyKeys).orElse(List.of())
+        : Specs.listed(given, "emergency_keys").stream().map(SshKey::parse).distinct().toList();
+  }
+
+  static void requireEmergencyAccess(int level) {
+    if (!Feature.EMERGENCY_ACCESS.isOnAt(level)) {
+      throw Refused.invalid("Emergency access needs feature level 7. Run: latchkey upgrade");
+    }
   }
 
   static Object ssoOf(Account account) {

@@ -99,6 +99,8 @@ public record RecordedEdits(Keyring keyring, Layout layout, String standInSecret
             // The log leaves these out when they are empty, which a request takes for unchanged.
             principal.withObjectProperty("sso");
             principal.withObjectProperty("synced");
+            principal.withArrayProperty("aliases");
+            principal.withArrayProperty("emergency_keys");
           }
           if (after.has("all_device_groups") && after.path("device_groups").isEmpty()) {
             ((ObjectNode) after).remove("device_groups");

@@ -12,6 +12,7 @@ import latchkey.api.PlatformSpec;
 import latchkey.api.RecordKind;
 import latchkey.model.Names;
 import latchkey.model.Prefix;
+import latchkey.model.credentials.SshKey;
 import latchkey.model.estate.Account;
 import latchkey.model.estate.Device;
 import latchkey.model.estate.Enrolment;
@@ -78,6 +79,11 @@ record Shape<T>(RecordKind kind, List<Field<T>> fields) {
               new Shown<>("invite_groups", account -> account.principal().inviteGroups(), true),
               new Shown<>("sync_groups", account -> account.principal().syncGroups(), true),
               new Shown<>("aliases", account -> account.principal().aliases(), true),
+              new Shown<>(
+                  "emergency_keys",
+                  account ->
+                      account.principal().emergencyKeys().stream().map(SshKey::line).toList(),
+                  true),
               new Shown<>("sso", IdentitySpecs::ssoOf, true),
               new Shown<>("synced", IdentitySpecs::syncedOf, true),
               new Secret<>(
@@ -172,7 +178,8 @@ record Shape<T>(RecordKind kind, List<Field<T>> fields) {
               ofGrant("from_addresses", GrantSpec::fromAddresses),
               ofGrant("from", GrantSpec::from),
               ofGrant("until", GrantSpec::until),
-              ofGrant("on_request", GrantSpec::onRequest)));
+              ofGrant("on_request", GrantSpec::onRequest),
+              ofGrant("emergency", GrantSpec::emergency)));
 
   private static Shown<Grant> ofGrant(String name, Function<GrantSpec, @Nullable Object> field) {
     return new Shown<>(

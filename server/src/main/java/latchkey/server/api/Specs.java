@@ -185,7 +185,11 @@ final class Specs {
             groups(spec.syncGroups(), "sync_groups"),
             IdentitySpecs.sso(spec.sso(), stored),
             IdentitySpecs.synced(spec.synced(), stored),
-            IdentitySpecs.aliases(spec.aliases(), stored, level));
+            IdentitySpecs.aliases(spec.aliases(), stored, level),
+            IdentitySpecs.emergencyKeys(spec.emergencyKeys(), stored));
+    if (principal.usesEmergencyAccess()) {
+      IdentitySpecs.requireEmergencyAccess(level);
+    }
     if (principal.usesCompanyIdentities()) {
       IdentitySpecs.requireLevel(level);
     }
