@@ -14,4 +14,17 @@ The backlog that throttles mints is now the real age of the oldest waiting packe
 
 **The queue only halves the loss.** Under the usual cap, three bursts of 3,000 lost 702, 2,076 and 1,441, against about 2,480 each before. That was a server which had just started, on four CPUs that it shared with the sender and fourteen other processes. With the full buffer none was lost. So the setting is the cure, and the manual now names it.
 
-Test: `RadiusListenerTest.eachDatagramOfABurstIsEitherReadOrCountedAsDropped`.
+## Twenty sockets after all
+
+A setting is no fix, so a second reader went back to the table. Both objections to many sockets had fallen away.
+
+- A port already has a socket for each thread. The first binds before it agrees to share, so a second server still cannot start.
+- The kernel picks a socket by the sender's address and port. A RADIUS client can have only 256 requests open from one port, since the identifier is one byte, and the smallest socket holds 500.
+
+So a port now opens sockets until the kernel has granted it 4 MiB in all: one for each thread where the limit has been raised, and about twenty under the usual one. The warning at the start is gone.
+With the usual limit and a thread that reads nothing meanwhile, a burst of 3,000 packets from 600 senders now waits whole. One socket holds about 500.
+
+**What is left.** More than 500 packets that wait in one socket: a balancer that rewrites every device's source port to one, or a few senders with hundreds each that hash alike. Those are dropped and counted, and the log names the setting.
+A filter that spreads packets at random (`SO_ATTACH_REUSEPORT_CBPF`) would cure that too, but would reorder one device's start and stop records, so it was not built. A burst beyond any buffer is UDP's own limit, and the device resends.
+
+Tests: `RadiusListenerTest.aBurstFromManyDevicesWaitsWholeForAThreadThatIsOffItsCpu`, and `RadiusListenerTest.eachDatagramOfABurstIsEitherReadOrCountedAsDropped`.

@@ -38,8 +38,6 @@ public final class Sockets {
     NO_DELAY(6, 1, 1),
     /** SO_TIMESTAMPNS, for a {@link StampedReader}. */
     STAMP_ARRIVALS(1, 35, 1),
-    /** The kernel lowers this to net.core.rmem_max. */
-    LARGE_RECEIVE_BUFFER(1, 8, LARGE_BUFFER_BYTES),
     /**
      * IP_PKTINFO and IPV6_RECVPKTINFO: each datagram comes with the address that it was sent to.
      */
@@ -59,8 +57,6 @@ public final class Sockets {
     }
   }
 
-  public static final int LARGE_BUFFER_BYTES = 4 << 20;
-
   private static final InetAddress EVERY_ADDRESS = InetAddress.ofLiteral("::");
   public static final int BUFFER_BYTES = 1 << 16;
   private static final int MSG_NOSIGNAL = 0x4000;
@@ -70,6 +66,7 @@ public final class Sockets {
   private static final int TCP_INFO = 11;
   private static final int TCP_ESTABLISHED = 1;
   private static final int SOL_SOCKET = 1;
+  private static final int SO_RCVBUF = 8;
   private static final int SO_MEMINFO = 55;
   private static final int MEMINFO_RCVBUF = 1;
   private static final int MEMINFO_DROPS = 8;
@@ -107,16 +104,18 @@ public final class Sockets {
 
   /** Throws if it fails. */
   public void set(int fd, Option option) {
-    integers.set(JAVA_INT, 0, option.value);
-    int result =
-        linux.call(
-            Call.SETSOCKOPT,
-            fd,
-            option.level,
-            option.number,
-            integers.address(),
-            integers.byteSize());
-    Linux.checked(option.name(), result);
+    Linux.checked(option.name(), set(fd, option.level, option.number, option.value));
+  }
+
+  /** Returns what the kernel has granted, which is at most net.core.rmem_max. */
+  int askForReceiveBuffer(int fd, int bytes) {
+    Linux.checked("SO_RCVBUF", set(fd, SOL_SOCKET, SO_RCVBUF, bytes));
+    return intake(fd).limitBytes() / 2;
+  }
+
+  private int set(int fd, int level, int number, int value) {
+    integers.set(JAVA_INT, 0, value);
+    return linux.call(Call.SETSOCKOPT, fd, level, number, integers.address(), integers.byteSize());
   }
 
   /** Throws if it fails. */

@@ -10,6 +10,8 @@ import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import latchkey.linux.Sockets.Option;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,16 @@ public final class UdpPort {
     }
   }
 
+  /**
+   * How much may wait in the kernel. Most kernels grant a socket only 208 KiB, so a port opens as
+   * many as it takes.
+   *
+   * @param bytesEach what each socket asks for
+   */
+  public record Room(int totalBytes, int bytesEach) {}
+
+  private static final int MOST_SOCKETS = 32;
+
   // A struct cmsghdr with an in_pktinfo or an in6_pktinfo, and where each names an interface.
   private static final int CONTROL_BYTES = 40;
   private static final int IPV4_INTERFACE = 16;
@@ -50,65 +62,78 @@ public final class UdpPort {
   private final MemorySegment data;
   private final ByteBuffer dataBytes;
   private final boolean ipv6;
-  private final int fd;
-  private final int port;
+  private final List<Integer> fds = new ArrayList<>();
   private final InetSocketAddress bound;
+  private final Room room;
 
   /**
    * Binds the port, or throws {@link UncheckedIOException}.
    *
    * @param maxBytes of a datagram in either direction; a longer one arrives cut to this
    */
-  public UdpPort(InetSocketAddress address, int maxBytes) {
-    this(address, maxBytes, false);
+  public UdpPort(InetSocketAddress address, int maxBytes, Room room) {
+    this(address, maxBytes, room, false);
   }
 
-  private UdpPort(InetSocketAddress address, int maxBytes, boolean joins) {
+  private UdpPort(InetSocketAddress address, int maxBytes, Room room, boolean joins) {
+    this.room = room;
     data = arena.allocate(maxBytes);
     dataBytes = data.asByteBuffer();
     message = new Message(arena, peer, local, data);
 
     InetAddress host = sockets.widened(address.getAddress());
     ipv6 = host instanceof Inet6Address;
-    fd = Linux.checked("socket", sockets.open(Sockets.Type.UDP, host));
     try {
-      sockets.set(fd, Option.LARGE_RECEIVE_BUFFER);
-      sockets.set(fd, ipv6 ? Option.TELL_IPV6_DESTINATION : Option.TELL_IPV4_DESTINATION);
-      // The first socket binds before it agrees to share, so that a second server cannot start.
-      if (joins) {
-        sockets.set(fd, Option.REUSE_PORT);
+      int grantedBytes = openSocket(new InetSocketAddress(host, address.getPort()), joins);
+      bound = new InetSocketAddress(host, sockets.localPort(fds.getFirst()));
+      while (grantedBytes < room.totalBytes() && fds.size() < MOST_SOCKETS) {
+        grantedBytes += openSocket(bound, true);
       }
-      sockets.bind(fd, new InetSocketAddress(host, address.getPort()));
-      sockets.set(fd, Option.REUSE_PORT);
-      port = sockets.localPort(fd);
-      bound = new InetSocketAddress(host, port);
     } catch (UncheckedIOException e) {
-      sockets.close(fd);
+      fds.forEach(sockets::close);
       throw e;
     }
   }
 
-  /** Another socket on the same port. The kernel gives all of a sender's datagrams to one. */
-  public UdpPort another() {
-    return new UdpPort(bound, (int) data.byteSize(), true);
+  /** Returns the size of its buffer. */
+  private int openSocket(InetSocketAddress address, boolean joins) {
+    int fd = Linux.checked("socket", sockets.open(Sockets.Type.UDP, address.getAddress()));
+    fds.add(fd);
+    int grantedBytes = sockets.askForReceiveBuffer(fd, room.bytesEach());
+    sockets.set(fd, ipv6 ? Option.TELL_IPV6_DESTINATION : Option.TELL_IPV4_DESTINATION);
+    // The first socket binds before it agrees to share, so that a second server cannot start.
+    if (joins) {
+      sockets.set(fd, Option.REUSE_PORT);
+    }
+    sockets.bind(fd, address);
+    sockets.set(fd, Option.REUSE_PORT);
+    return grantedBytes;
   }
 
-  /** For the {@link Poller} that watches it, and so closes it. */
-  public int fd() {
-    return fd;
+  /** As much room again on the same port, for another thread. */
+  public UdpPort another() {
+    return new UdpPort(bound, (int) data.byteSize(), room, true);
+  }
+
+  /**
+   * Its sockets, for the {@link Poller} that watches them, and so closes them. The kernel gives all
+   * datagrams from one address and port to one of them.
+   */
+  public List<Integer> fds() {
+    return List.copyOf(fds);
   }
 
   public int port() {
-    return port;
+    return bound.getPort();
   }
 
-  public Sockets.Intake intake() {
+  public Sockets.Intake intake(int fd) {
     return sockets.intake(fd);
   }
 
-  /** Takes the next datagram, which {@link #received} then holds. Null if none waits. */
-  public @Nullable Envelope receive() {
-    int count = transfer(Call.RECVMSG, CONTROL_BYTES, data.byteSize());
+  /** Takes that socket's next datagram, which {@link #received} then holds. Null if none waits. */
+  public @Nullable Envelope receive(int fd) {
+    int count = transfer(Call.RECVMSG, fd, CONTROL_BYTES, data.byteSize());
     if (count < 0) {
       return null;
     }
@@ -125,14 +150,14 @@ public final class UdpPort {
   }
 
   /** A reply that the kernel does not take is lost, as it could be anywhere on its way. */
-  public void reply(Envelope request, byte[] reply) {
+  public void reply(int fd, Envelope request, byte[] reply) {
     peer.copyFrom(MemorySegment.ofArray(request.peer));
     local.copyFrom(MemorySegment.ofArray(request.local));
     data.copyFrom(MemorySegment.ofArray(reply));
-    transfer(Call.SENDMSG, request.local.length, reply.length);
+    transfer(Call.SENDMSG, fd, request.local.length, reply.length);
   }
 
-  private int transfer(Call call, long controlBytes, long dataLength) {
+  private int transfer(Call call, int fd, long controlBytes, long dataLength) {
     return linux.call(call, fd, message.with(controlBytes, dataLength), 0);
   }
 }

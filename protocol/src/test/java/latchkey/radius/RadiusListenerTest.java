@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import latchkey.linux.Sockets;
 import latchkey.linux.UdpPort;
 import latchkey.runtime.Patience;
 import org.junit.jupiter.api.AutoClose;
@@ -25,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RadiusListenerTest {
   private static final InetAddress DEVICE = InetAddress.ofLiteral("127.0.0.1");
+  private static final int USUAL_BUFFER_BYTES = 212_992;
 
   private final FakeDevice device = new FakeDevice(DEVICE);
   private final AtomicLong dropped = new AtomicLong();
@@ -93,7 +93,7 @@ class RadiusListenerTest {
           public void complain(InetAddress sender, String problem) {}
         };
     var responder = new Responder(noting, Responder.Port.AUTHENTICATION_AND_ACCOUNTING);
-    try (var first = RadiusListener.open(new InetSocketAddress(DEVICE, 0), responder, _ -> {});
+    try (var first = RadiusListener.open(new InetSocketAddress(DEVICE, 0), 2, responder, _ -> {});
         var _ = first.another()) {
       byte[] probe = secret.statusServer(1, FakeDevice.RANDOM).toBytes();
       for (int sender = 0; sender < 64; sender++) {
@@ -110,14 +110,14 @@ class RadiusListenerTest {
 
   @Test
   void eachDatagramOfABurstIsEitherReadOrCountedAsDropped() throws Exception {
-    var port = new UdpPort(new InetSocketAddress(DEVICE, 0), Packet.MAX_BYTES);
+    var port = portOfAUsualKernel();
     var junk = new DatagramPacket(new byte[4000], 4000, new InetSocketAddress(DEVICE, port.port()));
-    int burst = 2 * Sockets.LARGE_BUFFER_BYTES / junk.getLength() + 100;
+    int burst = 2 * USUAL_BUFFER_BYTES / junk.getLength() + 100;
     for (int i = 0; i < burst; i++) {
       socket.send(junk);
     }
 
-    try (var _ = RadiusListener.open(port, responder(), dropped::addAndGet)) {
+    try (var _ = new RadiusListener(port, responder(), dropped::addAndGet)) {
       Patience.await(
           Duration.ofSeconds(60),
           () -> device.complaints.size() + dropped.get() == burst,
@@ -125,6 +125,28 @@ class RadiusListenerTest {
     }
 
     assertThat(dropped).hasPositiveValue();
+  }
+
+  @Test
+  void aBurstFromManyDevicesWaitsWholeForAThreadThatIsOffItsCpu() throws Exception {
+    UdpPort port = portOfAUsualKernel();
+    var junk = new DatagramPacket(new byte[100], 100, new InetSocketAddress(DEVICE, port.port()));
+    for (int sender = 0; sender < 600; sender++) {
+      try (var other = new DatagramSocket(0, DEVICE)) {
+        for (int i = 0; i < 5; i++) {
+          other.send(junk);
+        }
+      }
+    }
+
+    try (var _ = new RadiusListener(port, responder(), dropped::addAndGet)) {
+      Patience.await(
+          Duration.ofSeconds(60),
+          () -> device.complaints.size() + dropped.get() == 3000,
+          () -> device.complaints.size() + " read and " + dropped + " dropped");
+    }
+
+    assertThat(dropped).hasValue(0);
   }
 
   @Test
@@ -139,8 +161,14 @@ class RadiusListenerTest {
     open("127.0.0.2", port).close();
   }
 
+  private static UdpPort portOfAUsualKernel() {
+    var room = new UdpPort.Room(RadiusListener.BURST_BYTES, USUAL_BUFFER_BYTES);
+    return new UdpPort(new InetSocketAddress(DEVICE, 0), Packet.MAX_BYTES, room);
+  }
+
   private RadiusListener open(String host, int port) throws IOException {
-    return RadiusListener.open(new InetSocketAddress(host, port), responder(), dropped::addAndGet);
+    return RadiusListener.open(
+        new InetSocketAddress(host, port), 1, responder(), dropped::addAndGet);
   }
 
   private Responder responder() {

@@ -90,7 +90,7 @@ public final class DevicePorts implements AutoCloseable {
   private void bindRadius(InetSocketAddress address, Responder responder, int threads)
       throws IOException {
     try {
-      radius.add(RadiusListener.open(address, responder, metrics.droppedRadius::inc));
+      radius.add(RadiusListener.open(address, threads, responder, metrics.droppedRadius::inc));
       for (int i = 1; i < threads; i++) {
         radius.add(radius.getLast().another());
       }
