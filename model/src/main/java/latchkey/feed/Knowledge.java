@@ -1,11 +1,13 @@
 package latchkey.feed;
 
+import java.util.List;
 import java.util.function.Function;
 import latchkey.model.Refusal;
 import latchkey.model.credentials.SignIn;
 import latchkey.model.estate.Device;
 import latchkey.model.estate.Estate;
 import latchkey.model.marks.LocalLocks;
+import latchkey.model.marks.Mark;
 import latchkey.model.marks.Marks;
 import latchkey.model.marks.Subject;
 import latchkey.model.platforms.Line;
@@ -81,6 +83,29 @@ public record Knowledge(LocalLocks localLocks, Unbuilt unbuilt, Outlook outlook,
   /** The view with every known mark. It serves to judge logins and locks, and for nothing else. */
   public View forLogins() {
     return outlook.marksOver(view);
+  }
+
+  /**
+   * The saved locks and revoked keys that are enforced, for lists. A device's lock stands until the
+   * view itself has its unlock.
+   */
+  public Marks enforcedMarks() {
+    if (!hasNotices()) {
+      return view.marks();
+    }
+    Marks marks = forLogins().marks();
+    for (Notice notice : outlook.after(view.index()).notices()) {
+      for (Mark mark : notice.marks()) {
+        if (mark.kind() == Mark.Kind.UNLOCK
+            && mark.subject().kind() == Subject.Kind.DEVICE
+            && marks.lockOn(mark.subject()) == 0
+            && view.marks().lockOn(mark.subject()) != 0) {
+          var lock = new Mark(Mark.Kind.LOCK, mark.subject(), 0);
+          marks = marks.with(List.of(lock), view.marks().lockOn(mark.subject()));
+        }
+      }
+    }
+    return marks;
   }
 
   public Authority authorityOf(SignIn signIn) {

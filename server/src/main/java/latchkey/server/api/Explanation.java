@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import latchkey.api.ExplainReply;
+import latchkey.feed.Knowledge;
 import latchkey.feed.View;
 import latchkey.model.commands.ArgumentLists;
 import latchkey.model.estate.Device;
 import latchkey.model.estate.Principal;
 import latchkey.model.marks.LocalLocks;
+import latchkey.model.marks.Marks;
 import latchkey.model.marks.Subject;
 import latchkey.model.platforms.LineKind;
 import latchkey.model.policy.Grant;
@@ -20,11 +22,10 @@ import latchkey.model.policy.Role;
 import latchkey.server.device.junos.JunosPatterns;
 
 /** Traces a ruling, by the code that rules on real commands, back to its rule and grants. */
-record Explanation(
-    View view, LocalLocks local, Principal principal, Device device, Occasion occasion) {
+record Explanation(Knowledge known, Principal principal, Device device, Occasion occasion) {
   /** With no arguments, a command's own quotes say where they end. */
   ExplainReply of(String command, List<String> arguments) {
-    Policy policy = view.estate().policy();
+    Policy policy = known.view().estate().policy();
     Rights rights = policy.rights(principal, device, occasion);
     List<String> notes = notes();
     if (rights == null) {
@@ -74,6 +75,9 @@ record Explanation(
 
   private List<String> notes() {
     var notes = new ArrayList<String>();
+    View view = known.view();
+    Marks marks = known.enforcedMarks();
+    LocalLocks local = known.localLocks();
     Policy policy = view.estate().policy();
     for (Grant grant : policy.writtenGrants().values()) {
       if (!grant.covers(principal, device)) {
@@ -93,10 +97,10 @@ record Explanation(
         notes.add("The grant %s holds only from some addresses.".formatted(grant.name()));
       }
     }
-    if (view.marks().lockOn(Subject.principal(principal.name())) != 0) {
+    if (marks.lockOn(Subject.principal(principal.name())) != 0) {
       notes.add("The user is locked, and can run nothing until an unlock.");
     }
-    if (view.marks().lockOn(Subject.device(device.name())) != 0) {
+    if (marks.lockOn(Subject.device(device.name())) != 0) {
       notes.add("The device is locked, and nobody can run anything there until an unlock.");
     }
     if (local.against(principal.name(), device.name()) != null) {

@@ -2,9 +2,9 @@ package latchkey.server.api;
 
 import java.util.List;
 import latchkey.api.ExplainRequest;
+import latchkey.feed.Knowledge;
 import latchkey.feed.View;
 import latchkey.model.estate.Principal;
-import latchkey.model.marks.LocalLocks;
 import latchkey.model.policy.Need;
 import latchkey.model.policy.Occasion;
 import latchkey.server.Broker;
@@ -34,14 +34,13 @@ record PolicyEndpoints(Broker broker) {
 
   private Reply explain(Call call) {
     ExplainRequest request = Bodies.read(call.body(), ExplainRequest.class);
-    LocalLocks local = broker.localLocking().here();
-    View view = broker.view();
+    Knowledge known = broker.knowledge();
+    View view = known.view();
     Principal user = Specs.knownPrincipal(view, Specs.required(request.user(), "user"));
     long timeMs = request.at() == null ? broker.timeMs() : GrantSpecs.timeMs(request.at(), "at");
     var explanation =
         new Explanation(
-            view,
-            local,
+            known,
             user,
             Specs.knownDevice(view, request.device()),
             new Occasion(timeMs, request.fromAddress()));

@@ -51,10 +51,19 @@ final class ReadEndpoints implements AutoCloseable {
   private static final String EVENT = "read_estate";
   private static final Throttle.Limits PAGES = new Throttle.Limits(1, 256, 2, 5000, 3000);
 
-  /** A caller who was judged, and the view of that moment. */
-  private record Reader(SignIn by, View view, Rows.Enforced enforced, String state) {
+  /** A caller who was judged, and what the server knew at that moment. */
+  private record Reader(SignIn by, Knowledge known, long timeMs, String state) {
+    View view() {
+      return known.view();
+    }
+
+    /** In a catch-up this reads every notice, so leave it to the thread that makes pages. */
+    Rows.Enforced enforced() {
+      return new Rows.Enforced(known.enforcedMarks(), known.localLocks(), timeMs);
+    }
+
     Map<String, Object> about() {
-      return new LinkedHashMap<>(Map.of("index", view.index(), "state", state));
+      return new LinkedHashMap<>(Map.of("index", view().index(), "state", state));
     }
   }
 
@@ -150,15 +159,19 @@ final class ReadEndpoints implements AutoCloseable {
               Paging paging = Paging.of(Parameters.of(call, "after", "limit"));
               int most = paging.limit() + 1;
               Map<String, Object> about = reader.about();
+              if (reader.known().isOverdue()) {
+                noteMissing(
+                    "This server is late with the newest changes, which may be locks.", about);
+              }
               var local = broker.localLocking().everywhere();
               return codeLocksFor(reader, paging.after(), most)
                   .exceptionally(
                       failure -> {
                         Refused refused = Refused.in(failure);
-                        about.put(
-                            "missing",
+                        noteMissing(
                             "Locks for wrong codes are not listed. "
-                                + (refused == null ? "" : refused.getMessage()));
+                                + (refused == null ? "" : refused.getMessage()),
+                            about);
                         return new CodeLocks(List.of());
                       })
                   .thenCombine(
@@ -175,7 +188,7 @@ final class ReadEndpoints implements AutoCloseable {
                               () ->
                                   paging.reply(
                                       rows.locks(
-                                          reader.view().marks(),
+                                          reader.enforced().marks(),
                                           byCodes,
                                           local.resultNow(),
                                           paging.after(),
@@ -192,10 +205,14 @@ final class ReadEndpoints implements AutoCloseable {
 
   private static void noteUnanswered(LocalLocking.Listing listing, Map<String, Object> about) {
     if (!listing.unanswered().isEmpty()) {
-      String note =
-          "Local locks in " + String.join(" and ", listing.unanswered()) + " may be missing.";
-      about.merge("missing", note, (earlier, _) -> earlier + " " + note);
+      noteMissing(
+          "Local locks in " + String.join(" and ", listing.unanswered()) + " may be missing.",
+          about);
     }
+  }
+
+  private static void noteMissing(String note, Map<String, Object> about) {
+    about.merge("missing", note, (earlier, _) -> earlier + " " + note);
   }
 
   /** Anyone may ask about themselves. */
@@ -245,7 +262,7 @@ final class ReadEndpoints implements AutoCloseable {
     SignIn by = reader.by();
     Principal self = Specs.knownPrincipal(reader.view(), by.principal());
     var requests = new Requests(reader.view().estate(), self);
-    long nowMs = reader.enforced().timeMs();
+    long nowMs = reader.timeMs();
     return Bodies.reply(
         new WhoamiReply(
             self.name(),
@@ -283,11 +300,10 @@ final class ReadEndpoints implements AutoCloseable {
   private Reader reader(SignIn by) {
     Standing standing = broker.status().standing();
     Knowledge known = broker.knowledge();
-    View view = known.view();
     return new Reader(
         by,
-        view,
-        new Rows.Enforced(view.marks(), known.localLocks(), broker.timeMs()),
+        known,
+        broker.timeMs(),
         standing == Standing.CURRENT && !known.isWhole() ? "behind" : standing.label());
   }
 

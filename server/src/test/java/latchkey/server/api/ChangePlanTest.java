@@ -32,6 +32,8 @@ import latchkey.api.Problem.Flaw;
 import latchkey.api.RecordKind;
 import latchkey.api.files.EstateFiles;
 import latchkey.api.files.Import;
+import latchkey.feed.Knowledge;
+import latchkey.feed.Outlook;
 import latchkey.feed.View;
 import latchkey.model.Prefix;
 import latchkey.model.credentials.Keyring;
@@ -185,8 +187,8 @@ class ChangePlanTest {
         R1.replace("ios", "linux"));
     var explanation =
         new Explanation(
-            new View(1, level, estate, Marks.NONE, Map.of()),
-            LocalLocks.NONE,
+            new Knowledge(
+                LocalLocks.NONE, Outlook.NONE, new View(1, level, estate, Marks.NONE, Map.of())),
             estate.accounts().get("j").principal(),
             estate.devices().get("r1"),
             Occasion.at(0));
@@ -208,8 +210,8 @@ class ChangePlanTest {
         R1.replace("ios", "junos"));
     var explanation =
         new Explanation(
-            new View(1, level, estate, Marks.NONE, Map.of()),
-            LocalLocks.NONE,
+            new Knowledge(
+                LocalLocks.NONE, Outlook.NONE, new View(1, level, estate, Marks.NONE, Map.of())),
             estate.accounts().get("j").principal(),
             estate.devices().get("r1"),
             Occasion.at(0));
