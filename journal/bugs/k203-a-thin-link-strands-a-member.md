@@ -35,4 +35,4 @@ An answered heartbeat is deliberately no progress. Otherwise an append that a fo
 - Notices keep their fixed 10 s, since outlines take over from them, and P6 has a deadline.
 
 Tests: `ThinLinkTest` (8 s for one entry, with and without the third member) and two cases in `TlsLinkTest`.
-Both cases of `ThinLinkTest` fail without transfers, and also with transfers but without the listener's frame. The tester's script passes at 1.5 Mbit/s. No test sends a snapshot over a thin link.
+Both cases of `ThinLinkTest` fail without transfers, and also with transfers but without the listener's frame. The tester's script passes at 1.5 Mbit/s. A third case refills a member from a snapshot whose first piece takes 23 s. It fails if pieces are plain calls.
