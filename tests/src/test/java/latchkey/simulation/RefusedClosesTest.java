@@ -10,6 +10,7 @@ import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import latchkey.model.estate.Device;
 import latchkey.model.estate.Edit;
 import latchkey.model.marks.Subject;
@@ -47,6 +48,9 @@ class RefusedClosesTest {
     assertThat(Close.now(east, JOB)).isEqualTo(CONFLICT);
 
     assertThat(west.server().view().names().isPlainRetired(BACKUP, device.name())).isTrue();
+    assertThat(west.connectAs(BACKUP, west.signIn(BACKUP), device).redeem().isYes())
+        .isEqualTo(platform.equals("ios"));
+    assertThat(stolen.run("show version").isYes()).isFalse();
     stolen.stop();
     world.runFor(ofSeconds(1));
     assertThat(Close.now(east, JOB)).isEqualTo(SAVED);
@@ -90,6 +94,22 @@ class RefusedClosesTest {
 
     assertThat(Close.now(east, JOB)).isEqualTo(CONFLICT);
     assertThat(Close.now(east, Subject.device("renamed"))).isEqualTo(CONFLICT);
+  }
+
+  @Test
+  void norDoesAShardThatHasDroppedTheLoginForLackOfRoom() {
+    var small =
+        World.threeRegions(
+            1, Map.of("remembered_shells", "1", "login_lifetime", "8s", "token_lifetime", "4s"));
+    Client desk = small.region(WEST);
+    desk.open(desk.connectAs(BACKUP, desk.signIn(BACKUP), NEXUS));
+    assertThat(desk.revoke(BACKUP)).isEqualTo(SAVED);
+    small.runFor(ofSeconds(2));
+    desk.logIn(Population.DEPLOY, NEXUS);
+    desk.logIn(Population.MONITOR, NEXUS);
+    small.runFor(ofSeconds(30));
+
+    assertThat(Close.now(desk, JOB)).isEqualTo(CONFLICT);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.ACCEPTED;
 import static latchkey.simulation.world.Outcome.BARRED;
+import static latchkey.simulation.world.Outcome.CONFLICT;
 import static latchkey.simulation.world.Outcome.DONE;
 import static latchkey.simulation.world.Outcome.NO_LOGIN;
 import static latchkey.simulation.world.Outcome.PERMITTED;
@@ -120,11 +121,11 @@ class RevokedShellsTest {
     var earlier = west.open(connect(west, BACKUP));
     assertThat(west.revoke(earlier)).isEqualTo(SAVED);
     west.world().runFor(ofSeconds(2));
-    if (Close.now(west, Subject.principal(BACKUP)) != SAVED) {
-      // A shell that is listed under the plain name stops the close, until its line is closed.
+    if (earlier.login().hasThePlainName()) {
+      assertThat(Close.now(west, Subject.principal(BACKUP))).isEqualTo(CONFLICT);
       assertThat(west.closeLineOf(earlier)).isEqualTo(DONE);
-      assertThat(Close.now(west, Subject.principal(BACKUP))).isEqualTo(SAVED);
     }
+    assertThat(Close.now(west, Subject.principal(BACKUP))).isEqualTo(SAVED);
     var stolen = connect(west, BACKUP);
     assertThat(stolen.redeem()).isEqualTo(ACCEPTED);
     assertThat(west.revoke(stolen)).isEqualTo(SAVED);
