@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Shows whether any process keeps something for each command, user or device that it has seen.
 
-    bench/heaps.py [--minutes 30]
+    faults/soak-every-heap-ends-level.py [--minutes 30]
 
 Each second brings new jobs, new devices, a new role and a new grant, and the oldest ones leave. So
 the estate keeps its size, while no name, address or command comes twice. Lifetimes are short, so
@@ -20,12 +20,9 @@ import os
 import random
 import re
 import subprocess
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-
-sys.path.append(str(Path(__file__).resolve().parents[1] / "faults"))
 
 import blackbox as bb
 from clients import radius, tacacs
