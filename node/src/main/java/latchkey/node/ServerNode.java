@@ -135,6 +135,7 @@ public final class ServerNode {
       log.spreadOverMembers();
     }
     var audit = new CountingAudit(log.writer, metrics);
+    // Leases and commands may wait for this thread, so it must not have a lower priority than they.
     Executor builder =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("views").factory());
     Broker broker =
@@ -210,8 +211,6 @@ public final class ServerNode {
     }
     portsOpen = true;
     noteStart(audit);
-    // A start waits for its first view. From now on, requests come before the next ones.
-    builder.execute(Priority::lower);
     if (share != null) {
       share.yieldWhile(
           () ->
