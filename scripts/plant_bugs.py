@@ -118,14 +118,19 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
         )
     ],
     "lease-of-three-seconds": [
-        ("store/witness/Renewal", "long LEASE_MS = 1700", "long LEASE_MS = 3000")
+        ("store/witness/RegionLease", "sentAtMs + LEASE_MS", "sentAtMs + 3000")
     ],
+    "a-long-lease-needs-no-witness": [("store/witness/Renewal", "leaseMs > 2 * LEASE_MS", "false")],
     "one-answer-confirms-a-round": [
-        ("store/witness/Rounds", "answered.size() >= 2", "answered.size() >= 1"),
-        ("store/witness/Rounds", "checked.size() >= 2;", "checked.size() >= 1;"),
-        ("store/witness/Rounds", "answered.size() - 2L", "answered.size() - 1L"),
+        (
+            "store/witness/RoundAnswers",
+            "return answered.size() >= 2",
+            "return answered.size() >= 1",
+        ),
+        ("store/witness/RoundAnswers", "checked.size() >= 2;", "checked.size() >= 1;"),
+        ("store/witness/RoundAnswers", "answered.size() - 2L", "answered.size() - 1L"),
     ],
-    "no-lease-in-a-cut": [("store/witness/Rounds", "(misses >= MISSES_FOR_A_CUT)", "(false)")],
+    "no-lease-in-a-cut": [("store/witness/Rounds", "lease.renewInACut(sentAtMs);", "")],
     "no-witness-poll": [
         (
             "server/lease/Lease",
@@ -398,6 +403,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
 
 # These need a record, a delay or a fault that the random runs seldom or never have.
 SCENARIOS = {
+    "a-long-lease-needs-no-witness": "IsolatedServerTest",
     "a-close-waits-for-no-region": "LoginNamesTest",
     "any-stop-empties-a-listing": "RecordsTest",
     "nxos-has-no-limit-on-names": "LoginNamesTest",

@@ -50,7 +50,7 @@ public sealed interface StoreRequest {
    * @param entryMs the {@link Renewal#entryMs} that came with its newest local locks, which move no
    *     index
    * @param known the follower's {@link latchkey.feed.Mirror#known}
-   * @param found what a server has fetched while the witness was silent. See {@code Lookout}
+   * @param found what a server has fetched while the witness was silent. See {@code StandbyFetcher}
    * @param held the follower needs no delta up to this index sent again.
    * @param outlined the follower's {@link latchkey.feed.Mirror#outlined}
    * @param covered a server enforces every change up to this index, if only by its losses, and asks

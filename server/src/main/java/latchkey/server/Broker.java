@@ -21,6 +21,7 @@ import latchkey.feed.Page;
 import latchkey.feed.Unbuilt;
 import latchkey.feed.View;
 import latchkey.feed.ViewBuilder;
+import latchkey.model.LeaseTimes;
 import latchkey.model.Settings;
 import latchkey.model.Standing;
 import latchkey.model.credentials.Keyring;
@@ -50,10 +51,10 @@ import latchkey.server.decide.LineCache;
 import latchkey.server.decide.Preload;
 import latchkey.server.lease.Arrivals;
 import latchkey.server.lease.ConfirmationAge;
+import latchkey.server.lease.LeaseHealth;
 import latchkey.server.lease.Opening;
 import latchkey.server.lease.SelfReport;
 import latchkey.server.lease.ServerList;
-import latchkey.server.lease.Wellness;
 import latchkey.server.login.Logins;
 import latchkey.server.login.Mints;
 import latchkey.server.login.UserNames;
@@ -426,9 +427,9 @@ public final class Broker {
   }
 
   private void follow(Executor builder, Finds finds) {
-    var wellness = new Wellness(core.loop, core.lease, core.mirror, keyFit::fits);
-    wellness.writeTo(new HealthLog(core.loop, core.around.self().id()));
-    new Follower(core.around, core.witness, core.mirror, finds, new Leaseholder(wellness, builder))
+    var health = new LeaseHealth(core.loop, core.lease, core.mirror, keyFit::fits);
+    health.writeTo(new HealthLog(core.loop, core.around.self().id()));
+    new Follower(core.around, core.witness, core.mirror, finds, new Leaseholder(health, builder))
         .start();
     opening.watch();
     core.depositors.start();
@@ -436,17 +437,17 @@ public final class Broker {
 
   private final class Leaseholder implements Follower.Owner {
     /** In a crowd. Hundreds of handshakes would add to the stall that has silenced the witness. */
-    private static final int LOOKOUT_TURNS = 8;
+    private static final int STANDBY_TURNS = 8;
 
     private static final long LONGEST_STALL_MS = 4000;
-    private static final long LOOKOUT_TURN_MS = 2000;
+    private static final long STANDBY_TURN_MS = 2000;
 
-    private final Wellness wellness;
+    private final LeaseHealth health;
     private final ViewBuilder views;
     private final LocalLockSaver saver = new LocalLockSaver(core);
 
-    Leaseholder(Wellness wellness, Executor builder) {
-      this.wellness = wellness;
+    Leaseholder(LeaseHealth health, Executor builder) {
+      this.health = health;
       views = new ViewBuilder(core.mirror, core.loop, builder, this::moved);
     }
 
@@ -472,13 +473,13 @@ public final class Broker {
     }
 
     @Override
-    public long looksOutAfterMs() {
-      int turn = Math.floorMod(core.around.self().id().hashCode(), LOOKOUT_TURNS);
+    public long standbyAfterMs() {
+      int turn = Math.floorMod(core.around.self().id().hashCode(), STANDBY_TURNS);
       if (!core.oneOfACrowd || turn == 0) {
         return 0;
       }
       // A crowd that is starting can keep its witness from answering for much longer.
-      return core.lease.wasEverGiven() ? LONGEST_STALL_MS + turn * LOOKOUT_TURN_MS : Follower.NEVER;
+      return core.lease.wasEverGiven() ? LONGEST_STALL_MS + turn * STANDBY_TURN_MS : Follower.NEVER;
     }
 
     @Override
@@ -497,7 +498,7 @@ public final class Broker {
 
     @Override
     public void diverged() {
-      wellness.diverged();
+      health.diverged();
       opening.diverged();
     }
 
@@ -528,7 +529,7 @@ public final class Broker {
       spreading.heard(renewal.overShare());
       // The servers of a crowd give their CPU away on purpose.
       spreading.heardOfOthers(renewal.othersAreWell() && !core.oneOfACrowd);
-      wellness.renewed();
+      health.renewed();
       saver.progressed();
       servers.renewed();
       opening.renewed();
@@ -549,7 +550,7 @@ public final class Broker {
 
     @Override
     public boolean isPatient() {
-      return core.lease.leftMs() > Follower.COMFORTABLE_LEASE_MS;
+      return core.lease.leftMs() > LeaseTimes.COMFORTABLE_LEASE_MS;
     }
 
     @Override

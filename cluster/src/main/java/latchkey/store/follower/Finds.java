@@ -3,7 +3,7 @@ package latchkey.store.follower;
 import java.util.List;
 import latchkey.feed.Page;
 
-/** Where a server keeps what its {@link Lookout} has found, from one start to the next. */
+/** Where a server keeps what its {@link StandbyFetcher} has found, from one start to the next. */
 public interface Finds {
   Finds NOWHERE =
       new Finds() {

@@ -67,8 +67,8 @@ public final class Follower {
       return false;
     }
 
-    /** After how long a silence of the witness to keep a {@link Lookout}. */
-    default long looksOutAfterMs() {
+    /** After how long a silence of the witness to run its {@link StandbyFetcher}. */
+    default long standbyAfterMs() {
       return NEVER;
     }
 
@@ -90,9 +90,6 @@ public final class Follower {
 
     boolean isActive();
   }
-
-  /** With more lease than this left, a follower can wait for the next round. */
-  public static final long COMFORTABLE_LEASE_MS = 1000;
 
   public static final long NEVER = Long.MAX_VALUE;
 
@@ -119,7 +116,7 @@ public final class Follower {
   private final Owner owner;
   private final Download download;
   private final PageSource source;
-  private final Lookout lookout;
+  private final StandbyFetcher standby;
 
   /** Replies that name more than the mirror has. Under a stream of changes, every reply may. */
   private final Deque<Answered> unmet = new ArrayDeque<>();
@@ -155,7 +152,7 @@ public final class Follower {
     this.owner = owner;
     download = new Download(mirror, witness::fetch, this::accept, null);
     source = new PageSource(around, witness, mirror, download);
-    lookout = new Lookout(around, mirror, finds);
+    standby = new StandbyFetcher(around, mirror, finds);
   }
 
   /** Call it once, on the loop. */
@@ -193,7 +190,7 @@ public final class Follower {
    */
   private StoreRequest attempt() {
     sentAtMs = around.loop().monotonicMs();
-    sentPages = lookout.found();
+    sentPages = standby.found();
     View view = mirror.view();
     Unbuilt unbuilt = caughtUp && pagesWaiting < MOST_PAGES_WAITING ? owner.unbuilt() : null;
     return new StoreRequest.Poll(
@@ -271,14 +268,14 @@ public final class Follower {
    * The witness must have what this server found meanwhile, and the mirror the witness's notices.
    */
   private boolean hasAllButTheDeltasOf(Renewal renewal) {
-    return lookout.passedOn(sentPages)
+    return standby.passedOn(sentPages)
         && renewal.ahead().filter(it -> it.reach() > mirror.known()).isEmpty()
         && renewal.outlines().stream().allMatch(it -> it.reach() <= mirror.outlined());
   }
 
   private void heardFromTheWitness(Renewal renewal) {
     answeredAtMs = around.loop().monotonicMs();
-    lookout.witnessAnswered(renewal.cut());
+    standby.witnessAnswered(renewal.cut());
     renewAsFarAsMet();
     owner.inTouch(sentAtMs, renewal.mayCatchUp());
     awaitAReply(SILENCE_MS);
@@ -298,13 +295,13 @@ public final class Follower {
                   }
                   long nowMs = around.loop().monotonicMs();
                   // A process that is late itself may only have yet to read the reply.
-                  if (nowMs - answeredAtMs >= owner.looksOutAfterMs()
+                  if (nowMs - answeredAtMs >= owner.standbyAfterMs()
                       && !download.isRunning()
                       && !awaitsTheOwner
                       && nowMs - dueMs < SILENT_PERIOD_MS) {
-                    lookout.look();
+                    standby.look();
                   }
-                  if (owner.wantsToStayInTouch() || owner.looksOutAfterMs() != NEVER) {
+                  if (owner.wantsToStayInTouch() || owner.standbyAfterMs() != NEVER) {
                     awaitAReply(SILENT_PERIOD_MS);
                   }
                 });

@@ -1,5 +1,7 @@
 package latchkey.store.witness;
 
+import static latchkey.model.LeaseTimes.DEADLINE_AFTER_A_HEAL_MS;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -13,8 +15,8 @@ import latchkey.store.StoreState;
 
 /**
  * The changes that others have brought to a member of the witness while it fetched none itself: a
- * server's {@code Lookout}, or the directory's {@link latchkey.directory.SilentRegions}. The member
- * commits them if it leads, or once it does. The mirror takes only what goes on from its own
+ * server's {@code StandbyFetcher}, or the directory's {@link latchkey.directory.SilentRegions}. The
+ * member commits them if it leads, or once it does. The mirror takes only what goes on from its own
  * history. Outlines wait until they are due, since they refuse more than their deltas would.
  */
 public final class HandedPages {
@@ -29,9 +31,6 @@ public final class HandedPages {
 
   /** After one, an old confirmation shows no cut. A starved member has many shorter ones. */
   private static final long LONG_STALL_MS = 2000;
-
-  /** What was saved during a cut is due only this long after the heal (P6). */
-  private static final long HEALED_MS = 10_000;
 
   private final Loop loop;
   private final Replica<StoreCommand> replica;
@@ -84,7 +83,7 @@ public final class HandedPages {
     noteRunning();
     long nowMs = loop.monotonicMs();
     boolean mayBeDue = nowMs - wokeAtMs < WAKING_MS || isTheLogStill();
-    boolean isOwed = mayBeDue && nowMs - cutAtMs >= HEALED_MS;
+    boolean isOwed = mayBeDue && nowMs - cutAtMs >= DEADLINE_AFTER_A_HEAL_MS;
     owed = isOwed ? Math.max(owed, owedIfStill) : owed;
     for (Page page : pages) {
       boolean wanted =

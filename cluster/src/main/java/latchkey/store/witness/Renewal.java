@@ -1,5 +1,7 @@
 package latchkey.store.witness;
 
+import static latchkey.model.LeaseTimes.LEASE_MS;
+
 import java.util.List;
 import java.util.Optional;
 import latchkey.feed.Losses;
@@ -55,9 +57,6 @@ public record Renewal(
     @Since(7) Optional<Losses> losses,
     @Since(7) long ceilingMs,
     @Since(7) boolean othersAreWell) {
-  /** From the start of a round. It ends within P6's 2 s. */
-  public static final long LEASE_MS = 1700;
-
   /** The lower of the witness's ceiling and this one. */
   public long ceilingWithin(long ownMs) {
     return ceilingMs > 0 ? Math.min(ownMs, ceilingMs) : ownMs;

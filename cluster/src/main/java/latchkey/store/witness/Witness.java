@@ -1,6 +1,9 @@
 package latchkey.store.witness;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static latchkey.model.LeaseTimes.COMFORTABLE_LEASE_MS;
+import static latchkey.model.LeaseTimes.LEASE_MS;
+import static latchkey.model.LeaseTimes.POLL_HOLD_MS;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +35,6 @@ import latchkey.runtime.Loop;
 import latchkey.store.StoreCommand;
 import latchkey.store.StoreRequest;
 import latchkey.store.StoreState;
-import latchkey.store.follower.Follower;
 import latchkey.store.locks.LockList;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
@@ -41,7 +43,6 @@ import latchkey.wire.Level;
 public final class Witness {
   private record Polled(Standing standing, long markIndex, long atMs, int level) {}
 
-  private static final long MAX_HOLD_MS = 500;
   private static final long MAX_FETCH_HOLD_MS = 200;
 
   /** About 150 marks. */
@@ -58,6 +59,7 @@ public final class Witness {
   private final Publisher publisher;
   private final PageReplies pages;
   private final RecentLosses losses;
+  private final RegionLease lease;
   private final Rounds rounds;
   public final Pollers pollers;
   public final HandedPages handed;
@@ -99,17 +101,8 @@ public final class Witness {
     news = new Gate(loop);
     handed = new HandedPages(loop, replica, state);
     locksChangedAtMs = loop.monotonicMs();
-    rounds =
-        new Rounds(
-            around,
-            replica,
-            state,
-            publisher,
-            handed,
-            progress,
-            () -> confirmationAgeMs() > ceilingMs / 2,
-            this::uptake,
-            this::progressed);
+    lease = new RegionLease(loop, state.mirror, this::progressed);
+    rounds = new Rounds(around, replica, state, publisher, handed, lease, progress, this::uptake);
     rounds.start();
     new PeersServers(around, this::inherit).start();
     pollers = new Pollers(loop, memory, FORGET_SERVER_MS);
@@ -150,8 +143,7 @@ public final class Witness {
         heldBy(poll) < state.mirror.index()
             || lacksNotices(caller, poll)
             || !outlinesFor(poll).isEmpty();
-    boolean eager =
-        !poll.patient() && rounds.leaseEndMs() - arrivedAtMs > Follower.COMFORTABLE_LEASE_MS;
+    boolean eager = !poll.patient() && lease.endMs() - arrivedAtMs > COMFORTABLE_LEASE_MS;
     long seen = newsCount();
     CompletableFuture<?> complete =
         poll.caughtUp() || poll.standing().serves()
@@ -165,7 +157,7 @@ public final class Witness {
                     || eager
                     || newsCount() != seen
                     || lacksLocks(caller, poll),
-            MAX_HOLD_MS)
+            POLL_HOLD_MS)
         .thenCompose(_ -> complete)
         .thenCompose(_ -> found)
         .thenCompose(_ -> backLease())
@@ -179,8 +171,8 @@ public final class Witness {
         state.mirror.index(),
         newsFor(caller, heldBy(poll), lost.isPresent()),
         leaseEndMs(caller, poll) - arrivedAtMs,
-        confirmationAgeMs() - (loop.monotonicMs() - arrivedAtMs),
-        rounds.isCut(confirmationAgeMs()),
+        rounds.confirmationAgeMs() - (loop.monotonicMs() - arrivedAtMs),
+        lease.seemsCut(rounds.confirmationAgeMs()),
         replica.nowMs(),
         backlogMs(),
         strain.isOverShare(caller, loop.monotonicMs()),
@@ -226,7 +218,7 @@ public final class Witness {
 
   /** A server that has no lease holds no writer back. */
   private Uptake uptake(boolean needsAnOutline) {
-    long sinceMs = loop.monotonicMs() - Renewal.LEASE_MS;
+    long sinceMs = loop.monotonicMs() - LEASE_MS;
     LongSummaryStatistics current =
         servers.values().stream()
             .filter(it -> it.standing() == Standing.CURRENT && it.atMs() > sinceMs)
@@ -247,8 +239,8 @@ public final class Witness {
    * it has no more local locks.
    */
   private CompletableFuture<?> backLease() {
-    boolean ledLately = rounds.leaseEndMs() <= replica.ledAtMs() + LocalLock.LIST_HOLDS_MS;
-    return replica.isLeader() && rounds.isLeaseConfirmed() && ledLately
+    boolean ledLately = lease.endMs() <= replica.ledAtMs() + LocalLock.LIST_HOLDS_MS;
+    return replica.isLeader() && lease.isConfirmed() && ledLately
         ? completedFuture(Done.DONE)
         : replica.barrier();
   }
@@ -264,17 +256,17 @@ public final class Witness {
             || (poll.outlined() == 0 && state.mirror.outlined() > state.mirror.known());
     return untold || deaf || mayOweMarks()
         ? Long.MIN_VALUE / 2
-        : Math.min(rounds.leaseEndMs(), replica.ledAtMs() + LocalLock.LIST_HOLDS_MS);
+        : Math.min(lease.endMs(), replica.ledAtMs() + LocalLock.LIST_HOLDS_MS);
   }
 
   /**
-   * It may have {@link Debts}. And if its disks are backups, then in a cut only those who follow it
-   * can show what they lack.
+   * It may have {@link OverdueChanges}. And if its disks are backups, then in a cut only those who
+   * follow it can show what they lack.
    */
   private boolean mayOweMarks() {
     long listenedMs =
         Math.max(loop.monotonicMs() - ledSinceMs, replica.nowMs() - state.outages.restartedAtMs());
-    return !rounds.isLeaseConfirmed()
+    return !lease.isConfirmed()
         && (state.mirror.outlined() < state.owedIndex()
             || (state.mayLackMarks() && listenedMs < RegionReport.Server.SILENT_MS));
   }
@@ -359,21 +351,17 @@ public final class Witness {
                     Optional.ofNullable(notes.get(id)))));
     Standing standing =
         Standing.of(
-            now < rounds.leaseEndMs(),
-            confirmationAgeMs() >= ceilingMs,
-            rounds.isCut(confirmationAgeMs()));
+            now < lease.endMs(),
+            rounds.confirmationAgeMs() >= ceilingMs,
+            lease.seemsCut(rounds.confirmationAgeMs()));
     return new RegionReport(
         standing,
         state.mirror.index(),
-        confirmationAgeMs(),
+        rounds.confirmationAgeMs(),
         listed,
         now - ledSinceMs,
         ceilingMs,
         state.localLocks().all().size());
-  }
-
-  private long confirmationAgeMs() {
-    return replica.nowMs() - state.confirmedAtMs();
   }
 
   /** Rises with each new delta, finished round and change of leader. */
@@ -381,7 +369,7 @@ public final class Witness {
     return state.mirror.index()
         + state.mirror.known()
         + state.mirror.outlined()
-        + rounds.finished()
+        + lease.renewals()
         + replica.reign();
   }
 }

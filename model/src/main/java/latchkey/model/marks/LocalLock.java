@@ -2,6 +2,7 @@ package latchkey.model.marks;
 
 import java.util.Optional;
 import latchkey.model.Digest;
+import latchkey.model.LeaseTimes;
 import latchkey.model.Prefix;
 import latchkey.model.Refused;
 import latchkey.model.credentials.SignIn;
@@ -29,7 +30,7 @@ public record LocalLock(
     @Since(4) long index,
     @Since(4) Optional<Prefix> boxes) {
   /** As long as a lease in a cut. No lease rests on an older list of local locks. */
-  public static final long LIST_HOLDS_MS = 6000;
+  public static final long LIST_HOLDS_MS = LeaseTimes.LONG_LEASE_MS;
 
   /** Twice this still fits a JSON number. */
   private static final long LOWEST_NUMBER = 1L << 52;

@@ -1,6 +1,7 @@
 package latchkey.server.lease;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static latchkey.model.LeaseTimes.LEASE_MS;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +64,7 @@ public final class Foresight {
   /** Call it on the loop, once the lease has been renewed. */
   public void renewed(Renewal renewal) {
     isCut = renewal.cut();
-    if (!isCut && wholeLeaseEndMs > loop.monotonicMs() + Renewal.LEASE_MS) {
+    if (!isCut && wholeLeaseEndMs > loop.monotonicMs() + LEASE_MS) {
       healedAt = Math.min(healedAt, Math.max(knowledge.get().index(), renewal.markIndex()));
     }
   }
@@ -76,9 +77,7 @@ public final class Foresight {
     wholeLeaseEndMs =
         Math.max(
             sentAtMs + renewal.leaseMs(),
-            renewal.cut()
-                ? wholeLeaseEndMs
-                : Math.min(wholeLeaseEndMs, sentAtMs + Renewal.LEASE_MS));
+            renewal.cut() ? wholeLeaseEndMs : Math.min(wholeLeaseEndMs, sentAtMs + LEASE_MS));
     wholeAtMs = lease.timeAt(sentAtMs - renewal.confirmationAgeMs());
     if (isCut || !renewal.cut()) {
       healedAt = Long.MAX_VALUE;

@@ -2,6 +2,8 @@ package latchkey.server.lease;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static latchkey.model.LeaseTimes.CATCH_UP_MS;
+import static latchkey.model.LeaseTimes.LEASE_MS;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -32,9 +34,6 @@ public final class Lease {
   /** Times are on this process's monotonic clock. */
   private record Terms(
       long sentAtMs, long endMs, long confirmedAtMs, boolean cut, long timeOffsetMs) {}
-
-  /** With the reserve, this leaves 2 s of P6's 10 for a witness to notice the heal. */
-  private static final long CATCH_UP_MS = 2000;
 
   private static final long ASK_AGAIN_MS = 200;
 
@@ -102,7 +101,7 @@ public final class Lease {
     reserveEndMs = goesOn && renewal.cut() ? reserveEndMs : Long.MIN_VALUE;
     if (renewal.isLong()) {
       reserveEndMs = Math.max(reserveEndMs, endMs);
-      endMs = sentAtMs + Renewal.LEASE_MS;
+      endMs = sentAtMs + LEASE_MS;
     }
     terms =
         new Terms(
@@ -126,7 +125,7 @@ public final class Lease {
    */
   public void inTouch(long sentAtMs, boolean catchingUp) {
     Terms held = terms;
-    long endMs = Math.min(sentAtMs + Renewal.LEASE_MS, reserveEndMs(catchingUp));
+    long endMs = Math.min(sentAtMs + LEASE_MS, reserveEndMs(catchingUp));
     if (held != null && endMs > held.endMs()) {
       terms =
           new Terms(held.sentAtMs(), endMs, held.confirmedAtMs(), held.cut(), held.timeOffsetMs());

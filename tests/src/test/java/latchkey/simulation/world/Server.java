@@ -20,6 +20,7 @@ import latchkey.directory.Saved;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.link.Identity;
+import latchkey.model.LeaseTimes;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -42,7 +43,6 @@ import latchkey.server.signin.SignIns.SignedIn;
 import latchkey.server.snapshot.MemoryStorage;
 import latchkey.server.snapshot.Seal;
 import latchkey.server.snapshot.Snapshots;
-import latchkey.store.witness.Renewal;
 import latchkey.tacacs.AccountingReply;
 import latchkey.tacacs.AccountingRequest;
 import latchkey.tacacs.Arguments;
@@ -142,7 +142,7 @@ public final class Server extends Node {
   /** Whether its region reaches the directory, and it serves or waits only for the upgrade. */
   public boolean isInTouch() {
     return status().standing() == Standing.CURRENT
-        || (broker.awaitsTheUpgrade() && status().confirmationAgeMs() < Renewal.LEASE_MS);
+        || (broker.awaitsTheUpgrade() && status().confirmationAgeMs() < LeaseTimes.LEASE_MS);
   }
 
   public Broker.Status status() {

@@ -21,7 +21,7 @@ import latchkey.wire.Feature;
  *
  * <p>The members take turns, since copies of a large notice would share one thin link.
  */
-final class LookAhead {
+final class NoticeFetcher {
   /** Deltas that come sooner need no notice. */
   private static final long PATIENCE_MS = 200;
 
@@ -39,7 +39,7 @@ final class LookAhead {
   private final Map<String, Long> askedAtMs = new HashMap<>();
   private long committingTo;
 
-  LookAhead(
+  NoticeFetcher(
       Loop loop,
       Mirror mirror,
       DirectoryClient directory,

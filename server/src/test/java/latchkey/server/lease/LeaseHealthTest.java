@@ -15,48 +15,48 @@ import latchkey.store.witness.Renewal;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
 
-class WellnessTest {
+class LeaseHealthTest {
   private final StillLoop loop = new StillLoop(0);
   private final Lease lease =
       new Lease(loop, Settings.parse(Map.of("staleness_ceiling", "60s")), () -> false);
   private final Mirror mirror = new Mirror();
   private boolean keyFits = true;
-  private final Wellness wellness = new Wellness(loop, lease, mirror, () -> keyFits);
+  private final LeaseHealth health = new LeaseHealth(loop, lease, mirror, () -> keyFits);
 
   @Test
   void aNewRegionIsNotSaidToBePastTheCeiling() {
     renew(1700, Duration.ofDays(57 * 365).toMillis(), true);
-    assertThat(wellness.trouble()).contains("not heard from the directory yet");
+    assertThat(health.trouble()).contains("not heard from the directory yet");
   }
 
   @Test
   void aServerThatLacksTheSealingKeySaysSo() {
     renew(1700, 0, false);
     keyFits = false;
-    assertThat(wellness.trouble()).contains("keyring does not open");
+    assertThat(health.trouble()).contains("keyring does not open");
   }
 
   @Test
   void aServerWithALeaseIsWellOrCutOffOrStale() {
     renew(1700, 0, false);
-    assertThat(wellness.trouble()).isNull();
+    assertThat(health.trouble()).isNull();
     renew(1700, 5000, true);
-    assertThat(wellness.trouble()).contains("cut off from the directory");
+    assertThat(health.trouble()).contains("cut off from the directory");
     renew(1700, 60_000, true);
-    assertThat(wellness.trouble()).contains("longer than the ceiling");
+    assertThat(health.trouble()).contains("longer than the ceiling");
   }
 
   @Test
   void aServerWithoutALeaseSaysWhy() {
     renew(0, 0, false);
-    assertThat(wellness.trouble()).contains("no lease", "answers, but gives none");
+    assertThat(health.trouble()).contains("no lease", "answers, but gives none");
     loop.skip(2000);
-    assertThat(wellness.trouble()).contains("witness is silent");
+    assertThat(health.trouble()).contains("witness is silent");
     mirror.accept(
         new Page.Deltas(0, List.of(Delta.CODEC.encode(new Delta.Marked(List.of()), Level.FIRST))));
-    assertThat(wellness.trouble()).contains("catching up");
-    wellness.diverged();
-    assertThat(wellness.trouble()).contains("diverged");
+    assertThat(health.trouble()).contains("catching up");
+    health.diverged();
+    assertThat(health.trouble()).contains("diverged");
   }
 
   private void renew(long leaseMs, long confirmationAgeMs, boolean cut) {
@@ -83,6 +83,6 @@ class WellnessTest {
             0,
             false),
         loop.monotonicMs());
-    wellness.renewed();
+    health.renewed();
   }
 }

@@ -1,6 +1,7 @@
 package latchkey.store.follower;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static latchkey.model.LeaseTimes.OUTLINES_AFTER_A_HEAL_MS;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,10 +33,7 @@ import latchkey.wire.Feature;
  * feature level. It first asks a directory member how far the witness has come. Only from level 6
  * can one say.
  */
-final class Lookout {
-  /** Before this, an outline of a cut's changes would refuse too many too soon. */
-  private static final long AFTER_A_HEAL_MS = 6500;
-
+final class StandbyFetcher {
   private static final int LEVEL = Feature.NOTICES_EVERYWHERE.level();
 
   private final Loop loop;
@@ -62,7 +60,7 @@ final class Lookout {
 
   private long witnessChain = Chain.UNKNOWN;
 
-  Lookout(Surroundings around, Mirror mirror, Finds kept) {
+  StandbyFetcher(Surroundings around, Mirror mirror, Finds kept) {
     loop = around.loop();
     link = around.link();
     this.mirror = mirror;
@@ -118,7 +116,8 @@ final class Lookout {
 
   private boolean mayOutline(String member) {
     long nowMs = loop.monotonicMs();
-    return !wasCut || nowMs - reachedAtMs.computeIfAbsent(member, _ -> nowMs) >= AFTER_A_HEAL_MS;
+    return !wasCut
+        || nowMs - reachedAtMs.computeIfAbsent(member, _ -> nowMs) >= OUTLINES_AFTER_A_HEAL_MS;
   }
 
   /** In the order in which they fit. A poll has no room for them until the level is known. */

@@ -1,5 +1,9 @@
 package latchkey.store.witness;
 
+import static latchkey.model.LeaseTimes.DEADLINE_AFTER_A_HEAL_MS;
+import static latchkey.model.LeaseTimes.DEADLINE_MS;
+import static latchkey.model.LeaseTimes.OUTLINES_AFTER_A_HEAL_MS;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import latchkey.consensus.Replica;
@@ -15,15 +19,9 @@ import latchkey.wire.Feature;
  * not even that has come, it commits their index, and no cut that follows gives a lease without
  * them. Call it on the leader's loop.
  */
-final class Debts {
-  private static final long CONNECTED_MS = 2000;
-  private static final long HEALED_MS = 10_000;
-
+final class OverdueChanges {
   /** Changes that come sooner need no outline. */
   private static final long PATIENCE_MS = 500;
-
-  /** After a heal, the cut's last lease has about a second left by then. */
-  private static final long LAST_CALL_MS = 6500;
 
   private static final long TIME_FOR_AN_OUTLINE_MS = 3000;
 
@@ -41,7 +39,7 @@ final class Debts {
   private long cutAtMs = Long.MIN_VALUE / 2;
   private long connectedAtMs = Long.MIN_VALUE / 2;
 
-  Debts(Loop loop, Replica<StoreCommand> replica, StoreState state, HandedPages handed) {
+  OverdueChanges(Loop loop, Replica<StoreCommand> replica, StoreState state, HandedPages handed) {
     this.loop = loop;
     this.replica = replica;
     this.state = state;
@@ -64,7 +62,7 @@ final class Debts {
       return;
     }
     connectedAtMs = Math.max(connectedAtMs, sentAtMs);
-    owe(lackedSince(sentAtMs - CONNECTED_MS));
+    owe(lackedSince(sentAtMs - DEADLINE_MS));
     if (savedIndex > mirror.outlined()) {
       named.add(new Named(savedIndex, loop.monotonicMs()));
     }
@@ -74,14 +72,14 @@ final class Debts {
     long nowMs = loop.monotonicMs();
     return handed.outlinesAreDue()
         || (lackedSince(nowMs - PATIENCE_MS) != 0
-            && nowMs >= cutAtMs + LAST_CALL_MS - TIME_FOR_AN_OUTLINE_MS);
+            && nowMs >= cutAtMs + OUTLINES_AFTER_A_HEAL_MS - TIME_FOR_AN_OUTLINE_MS);
   }
 
   private void owe(long index) {
-    if (index != 0 && connectedAtMs >= cutAtMs + LAST_CALL_MS) {
+    if (index != 0 && connectedAtMs >= cutAtMs + OUTLINES_AFTER_A_HEAL_MS) {
       handed.enforceOutlines();
     }
-    if (index > state.owedIndex() && connectedAtMs >= cutAtMs + HEALED_MS) {
+    if (index > state.owedIndex() && connectedAtMs >= cutAtMs + DEADLINE_AFTER_A_HEAL_MS) {
       var _ = replica.submit(new StoreCommand.Overtaken(index));
     }
   }

@@ -10,7 +10,7 @@ import latchkey.wire.Level;
 import org.jspecify.annotations.Nullable;
 
 /** Works out why a server is not current, for its log. Everything here runs on the loop. */
-public final class Wellness {
+public final class LeaseHealth {
   private static final long PERIOD_MS = 250;
 
   /** A start is unsure for a moment, which is no news. */
@@ -30,7 +30,7 @@ public final class Wellness {
   private long movedAtMs = Long.MIN_VALUE / 2;
   private boolean diverged;
 
-  public Wellness(Loop loop, Lease lease, Mirror mirror, BooleanSupplier keyFits) {
+  public LeaseHealth(Loop loop, Lease lease, Mirror mirror, BooleanSupplier keyFits) {
     this.loop = loop;
     this.lease = lease;
     this.mirror = mirror;
