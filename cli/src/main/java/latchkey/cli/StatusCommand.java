@@ -42,7 +42,7 @@ final class StatusCommand implements Callable<Integer> {
     try (Connection connection = cluster.connect()) {
       ClusterReply reply =
           waitSeconds == null
-              ? Connection.await(connection.client().cluster(connection.credential()))
+              ? Connection.await(connection.client().clusterWithShortSecrets(connection.credential()))
               : new Settling(connection, changingSettings).await(Duration.ofSeconds(waitSeconds));
       output.report(reply, output.isJson() ? "" : describe(reply) + localLocks(reply, connection));
     } catch (ProblemException e) {
@@ -127,6 +127,9 @@ final class StatusCommand implements Callable<Integer> {
     }
     for (String uneven : requireNonNullElse(cluster.unevenSettings(), List.<String>of())) {
       text.append("UNWELL: ").append(uneven).append(".\n");
+    }
+    if (requireNonNullElse(cluster.shortSecrets(), 0) > 0) {
+      text.append("Devices with a short secret: ").append(cluster.shortSecrets()).append(".\n");
     }
     return text + majorityNote(cluster) + "Seen from " + cluster.seenFrom() + ".";
   }

@@ -27,7 +27,7 @@ class StatusCommandTest {
     assertThat(
             StatusCommand.describe(
                     new ClusterReply(
-                        "west-server-0", regions, new LevelReply(1, 2), null, null, null))
+                        "west-server-0", regions, new LevelReply(1, 2), null, null, null, null))
                 .lines())
         .containsExactly(
             "west: cut, mark index 7, confirmed 1m30s ago, 3h58m to the ceiling, local locks: 2",
@@ -115,7 +115,7 @@ class StatusCommandTest {
   private static ClusterReply cluster(boolean canSave, Node... nodes) {
     var west =
         new Region("west", "current", 7L, 100L, 14_310_000L, List.of(nodes), null, null, null);
-    return new ClusterReply("s", List.of(west), null, null, canSave, null);
+    return new ClusterReply("s", List.of(west), null, null, canSave, null, null);
   }
 
   @Test
@@ -126,7 +126,7 @@ class StatusCommandTest {
             new ClusterReply.Shortage("west", "full"));
     assertThat(
             StatusCommand.describe(
-                new ClusterReply("west-server-0", List.of(), null, shortages, true, null)))
+                new ClusterReply("west-server-0", List.of(), null, shortages, true, null, null)))
         .contains("east-store-0-1 has little room for audit", "west has no room for audit");
   }
 }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param level absent if that server's release knows no feature levels
  * @param canSave whether a revocation could be saved through that server. Absent before 0.3.0
  * @param unevenSettings a sentence for each lifetime or ceiling on which processes differ
+ * @param shortSecrets how many devices have a secret below the least length, if that was asked
  */
 public record ClusterReply(
     String seenFrom,
@@ -16,7 +17,13 @@ public record ClusterReply(
     @Nullable LevelReply level,
     @Nullable List<Shortage> auditShortages,
     @Nullable Boolean canSave,
-    @Nullable List<String> unevenSettings) {
+    @Nullable List<String> unevenSettings,
+    @Nullable Integer shortSecrets) {
+  public ClusterReply withShortSecrets(int count) {
+    return new ClusterReply(
+        seenFrom, regions, level, auditShortages, canSave, unevenSettings, count);
+  }
+
   /**
    * Too little room for audit records.
    *

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param keepGroups in a merge, the stored groups that stay beside those given: {@code role} and
  *     {@code site} for those that start with that word and a hyphen, and {@code other} for the rest
  * @param upstream the one that judges its plain login names; none if absent or empty
+ * @param keepShortSecret true to take secrets that the device has already, however short; it is not
+ *     stored
  */
 public record DeviceSpec(
     String name,
@@ -34,7 +36,8 @@ public record DeviceSpec(
     @Nullable List<String> otherAddresses,
     @Nullable Boolean merge,
     @Nullable List<String> keepGroups,
-    @Nullable String upstream) {
+    @Nullable String upstream,
+    @Nullable Boolean keepShortSecret) {
 
   /** With one address. */
   public DeviceSpec(
@@ -94,7 +97,8 @@ public record DeviceSpec(
         otherAddresses,
         merge,
         keepGroups,
-        upstream);
+        upstream,
+        keepShortSecret);
   }
 
   @Override

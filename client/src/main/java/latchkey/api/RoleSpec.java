@@ -15,14 +15,18 @@ public record RoleSpec(
   public record Attributes(
       String platform, @Nullable List<String> tacacs, @Nullable List<PlatformSpec.Radius> radius) {}
 
-  /** An RE2 pattern for a whole command, under exactly one of the two fields. */
-  public record Rule(@Nullable String permit, @Nullable String deny) {
+  /** An RE2 pattern for a whole command, under exactly one of the three fields. */
+  public record Rule(@Nullable String permit, @Nullable String deny, @Nullable String denyAlways) {
     public static Rule permitting(String pattern) {
-      return new Rule(pattern, null);
+      return new Rule(pattern, null, null);
     }
 
     public static Rule denying(String pattern) {
-      return new Rule(null, pattern);
+      return new Rule(null, pattern, null);
+    }
+
+    public static Rule denyingAlways(String pattern) {
+      return new Rule(null, null, pattern);
     }
   }
 }

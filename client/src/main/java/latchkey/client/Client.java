@@ -218,6 +218,10 @@ public final class Client {
     return call(get("/v1/cluster", credential), ClusterReply.class);
   }
 
+  public CompletableFuture<ClusterReply> clusterWithShortSecrets(String credential) {
+    return call(get("/v1/cluster?count=short_secrets", credential), ClusterReply.class);
+  }
+
   public CompletableFuture<LocksReply> locks(String credential, SubjectKind subject, String name) {
     String path = "/v1/locks?" + subject.field() + "=" + URLEncoder.encode(name, UTF_8);
     return call(get(path, credential), LocksReply.class);

@@ -40,15 +40,17 @@ public final class Notices {
    * @param losses its {@link Outline#lossesOf}, or null if it has only marks, or its level no
    *     outlines
    * @param bareLosses the same without any gift
+   * @param vetoed its {@link Outline#underNewVetoes}
    */
   private record Kept(
       long chain,
       long saved,
       byte @Nullable [] notice,
       byte @Nullable [] losses,
-      byte @Nullable [] bareLosses) {
+      byte @Nullable [] bareLosses,
+      List<Doubt> vetoed) {
     int bytes() {
-      return BYTES_PER_NOTICE
+      return BYTES_PER_NOTICE * (1 + vetoed.size())
           + (notice == null ? 0 : notice.length)
           + (losses == null ? 0 : losses.length)
           + (bareLosses == null ? 0 : bareLosses.length);
@@ -114,6 +116,7 @@ public final class Notices {
     for (Kept next = kept.get(index + 1);
         next != null && !draft.isFull();
         next = kept.get(++reach + 1)) {
+      draft.add(new Outline(List.of(), next.vetoed()));
       byte[] notice = next.notice();
       byte[] losses = terse ? next.bareLosses() : next.losses();
       if (losses != null && (notice == null || wholeBytes + notice.length > WHOLE_BYTES)) {
@@ -144,7 +147,10 @@ public final class Notices {
             saved,
             bytes,
             lossesOf(notice, before, true),
-            lossesOf(notice, before, false));
+            lossesOf(notice, before, false),
+            notice.changesRights()
+                ? Outline.underNewVetoes(notice, before.estate(), after.estate())
+                : List.of());
     kept.put(after.index(), entry);
     chain = after.chain();
     saved += bytes == null ? 0 : Math.max(0, delta.length - bytes.length);

@@ -1,5 +1,8 @@
 package latchkey.feed;
 
+import latchkey.model.Names;
+import java.util.stream.Stream;
+import java.util.TreeSet;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
@@ -106,6 +109,32 @@ record Outline(List<Notice> notices, List<Doubt> doubts) {
     var losses =
         new Notice(notice.index(), notice.marks(), rules, List.copyOf(regrouped), moved, taken);
     return new Outline(List.of(losses), List.copyOf(doubts));
+  }
+
+  /** For a change of any size, since the outlines before it may have left out who joined a group. */
+  static List<Doubt> underNewVetoes(Notice notice, Estate before, Estate after) {
+    var vetoes = new NewVetoes(before, after);
+    Set<String> principals = new TreeSet<>(vetoes.principals().toList());
+    Set<String> devices = new TreeSet<>();
+    notice.regrouped().stream()
+        .map(Notice.Groups::device)
+        .filter(vetoes::reaches)
+        .forEach(devices::add);
+    for (Grant grant : vetoes.grants().toList()) {
+      if (grant.principalGroups().contains(Names.EVERYTHING)) {
+        after.devices().values().filter(grant::covers).map(Device::name).forEach(devices::add);
+      } else if (grant.principalGroups().isEmpty()) {
+        principals.addAll(grant.principals());
+      } else {
+        Stream<Principal> all = after.accounts().values().map(Account::principal);
+        all.filter(grant::covers).map(Principal::name).forEach(principals::add);
+      }
+    }
+    Set<Doubt> doubts = new LinkedHashSet<>();
+    principals.forEach(it -> doubts.add(new Doubt(Doubt.Kind.PRINCIPAL, it)));
+    fewInTheirRegions(List.copyOf(devices), after.devices()::get, doubts)
+        .forEach(it -> doubts.add(new Doubt(Doubt.Kind.DEVICE, it)));
+    return List.copyOf(doubts);
   }
 
   private static List<String> left(Notice.Groups change, Estate before) {

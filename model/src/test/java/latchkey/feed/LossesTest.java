@@ -274,9 +274,15 @@ class LossesTest {
               new Role(
                   one(ROLES),
                   random.nextInt(2),
-                  COMMANDS.stream().map(it -> new Role.Rule(random.nextBoolean(), it)).toList()));
+                  COMMANDS.stream().map(this::anyRule).toList()));
       default -> new Edit.PutGrant(anyGrant());
     };
+  }
+
+  private Role.Rule anyRule(String command) {
+    return random.nextInt(10) == 0
+        ? Role.Rule.veto(command)
+        : new Role.Rule(random.nextBoolean(), command);
   }
 
   /** Often only one thing about a record changes, which is where an exception could go wrong. */

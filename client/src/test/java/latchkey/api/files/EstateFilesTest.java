@@ -618,6 +618,7 @@ class EstateFilesTest {
         null,
         true,
         null,
+        null,
         null);
   }
 }

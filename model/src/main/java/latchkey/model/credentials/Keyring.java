@@ -184,6 +184,11 @@ public final class Keyring {
     return new Bytes(sealed);
   }
 
+  /** In bytes. Sealing does not hide it. */
+  public static int plainLength(Bytes sealed) {
+    return sealed.array().length - HEADER_BYTES - TAG_BYTES;
+  }
+
   public Optional<byte[]> open(Purpose purpose, Bytes sealed) {
     return open(purpose, "", sealed);
   }

@@ -1,5 +1,6 @@
 package latchkey.model.policy;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
@@ -23,6 +24,7 @@ final class CompiledRoles {
   private static final class Slot {
     final Role role;
     private @Nullable CompiledRole compiled;
+    private @Nullable CompiledRole vetoes;
 
     Slot(Role role) {
       this.role = role;
@@ -33,6 +35,13 @@ final class CompiledRoles {
         compiled = Rights.compile(role);
       }
       return compiled;
+    }
+
+    synchronized CompiledRole vetoes() {
+      if (vetoes == null) {
+        vetoes = Rights.compileVetoes(role);
+      }
+      return vetoes;
     }
   }
 
@@ -101,12 +110,14 @@ final class CompiledRoles {
   }
 
   private Rights combine(Set<String> roles, String platform) {
-    return new Rights(
+    List<Slot> held =
         roles.stream()
             .map(name -> requireNonNull(slots.get(name)))
             .sorted(Comparator.comparing(slot -> slot.role, HIGHEST_FIRST))
-            .map(Slot::compiled)
-            .toList(),
+            .toList();
+    return new Rights(
+        held.stream().filter(it -> !it.role.onlyDenies()).map(Slot::compiled).toList(),
+        held.stream().filter(it -> it.role.hasVetoes()).map(Slot::vetoes).toList(),
         requireNonNull(platforms.get(platform)));
   }
 }

@@ -14,7 +14,10 @@ import latchkey.model.platforms.PlatformProfile;
 import latchkey.model.platforms.ReplyAttributes;
 import org.jspecify.annotations.Nullable;
 
-/** What some roles allow together: a command is permitted if one role permits every part of it. */
+/**
+ * What some roles allow together: a command is permitted if one role permits every part of it, and
+ * none has a veto against any part.
+ */
 public final class Rights {
   /** The rule that settled a command. {@code rule} counts from 1, and is 0 if none matched. */
   public record Ruling(boolean permit, String role, int rule, String part) {}
@@ -29,20 +32,29 @@ public final class Rights {
   private static final long MIN_ROLE_WORK = 1_000_000;
 
   private final List<CompiledRole> roles;
+  private final List<CompiledRole> vetoes;
   private final PlatformProfile profile;
 
-  Rights(List<CompiledRole> roles, PlatformProfile profile) {
+  Rights(List<CompiledRole> roles, List<CompiledRole> vetoes, PlatformProfile profile) {
     this.roles = roles;
+    this.vetoes = vetoes;
     this.profile = profile;
   }
 
   /** What one role allows by itself. */
   public static Rights of(Role role, PlatformProfile profile) {
-    return new Rights(List.of(compile(role)), profile);
+    return new Rights(List.of(compile(role)), List.of(), profile);
   }
 
   static CompiledRole compile(Role role) {
     return new CompiledRole(role, patternsOf(role, _ -> {}));
+  }
+
+  /** A role of the same name that permits all but what this one vetoes. */
+  static CompiledRole compileVetoes(Role role) {
+    var rules = new ArrayList<>(role.vetoes());
+    rules.add(new Role.Rule(true, ".*"));
+    return compile(new Role(role.name(), role.privilege(), rules));
   }
 
   /** Refuses a role that has a pattern which is not valid RE2, or is not safe to run. */
@@ -81,8 +93,12 @@ public final class Rights {
         patterns.put(index, CommandPattern.of(rule.patternToMatch()));
       } catch (Refused flaw) {
         onFlaw.accept(
-            "Role %s has a bad pattern in rule %d. %s"
-                .formatted(role.name(), index + 1, flaw.getMessage()));
+            "Role %s has a bad pattern in rule %d%s. %s"
+                .formatted(
+                    role.name(),
+                    index + 1,
+                    role.hasVetoes() ? ", counting deny_always first" : "",
+                    flaw.getMessage()));
       }
     }
     return patterns;
@@ -100,6 +116,13 @@ public final class Rights {
   /** The roles, highest privilege first. Never empty. */
   public List<Role> roles() {
     return roles.stream().map(CompiledRole::role).toList();
+  }
+
+  /** The same for a device that judges by itself: each begins with the vetoes of them all. */
+  public List<Role> rolesUnderVetoes() {
+    List<Role.Rule> all =
+        vetoes.stream().flatMap(it -> it.role().vetoes().stream()).distinct().toList();
+    return all.isEmpty() ? roles() : roles().stream().map(it -> it.under(all)).toList();
   }
 
   /** That of the devices which these rights are for. */
@@ -124,27 +147,52 @@ public final class Rights {
   }
 
   public boolean permits(CharSequence command) {
-    return permitting(command, Hearing.ofThread()) != null;
+    Hearing hearing = Hearing.ofThread();
+    List<Part> parts = partsOf(command, hearing);
+    return vetoing(command, parts, hearing) == null && permitting(command, parts, hearing) != null;
   }
 
-  /** The permit of the first role that gives one, or else the first role's denial. */
+  /** A veto, or else the permit of the first role that gives one, or the first role's denial. */
   public Ruling explain(String command) {
     Hearing hearing = Hearing.ofThread();
-    CompiledRole permitting = permitting(command, hearing);
-    if (permitting == null && roles.size() > 1) {
-      return new Rights(roles.subList(0, 1), profile).explain(command);
+    List<Part> parts = partsOf(command, hearing);
+    CompiledRole vetoing = vetoing(command, parts, hearing);
+    if (vetoing != null) {
+      return ruling(false, vetoing, hearing);
     }
+    CompiledRole permitting = permitting(command, parts, hearing);
+    if (permitting == null && roles.size() > 1) {
+      return new Rights(roles.subList(0, 1), List.of(), profile).explain(command);
+    }
+    return ruling(permitting != null, permitting != null ? permitting : roles.getFirst(), hearing);
+  }
+
+  private static Ruling ruling(boolean permit, CompiledRole by, Hearing hearing) {
     return new Ruling(
-        permitting != null,
-        (permitting != null ? permitting : roles.getFirst()).role().name(),
+        permit,
+        by.role().name(),
         hearing.rule == PatternSet.NONE ? 0 : hearing.rule + 1,
         hearing.part.toString());
   }
 
-  /** The first role that permits the command. */
-  private @Nullable CompiledRole permitting(CharSequence command, Hearing hearing) {
-    List<Part> parts = hearing.line.parts(command, profile.grammar());
+  private List<Part> partsOf(CharSequence command, Hearing hearing) {
     hearing.budget.setTo(MAX_COMMAND_WORK);
+    return hearing.line.parts(command, profile.grammar());
+  }
+
+  private @Nullable CompiledRole vetoing(CharSequence command, List<Part> parts, Hearing hearing) {
+    for (int i = 0; i < vetoes.size(); i++) {
+      hearing.budget.raiseTo(MIN_ROLE_WORK);
+      if (!vetoes.get(i).permits(command, parts, profile.grammar(), hearing)) {
+        return vetoes.get(i);
+      }
+    }
+    return null;
+  }
+
+  /** The first role that permits the command. */
+  private @Nullable CompiledRole permitting(
+      CharSequence command, List<Part> parts, Hearing hearing) {
     for (int i = 0; i < roles.size(); i++) {
       hearing.budget.raiseTo(MIN_ROLE_WORK);
       if (roles.get(i).permits(command, parts, profile.grammar(), hearing)) {

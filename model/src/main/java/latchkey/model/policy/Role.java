@@ -1,5 +1,6 @@
 package latchkey.model.policy;
 
+import java.util.stream.Stream;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -9,7 +10,10 @@ import latchkey.model.commands.DeadSpaces;
 import latchkey.model.platforms.ReplyAttributes;
 import latchkey.wire.Since;
 
-/** A privilege level and ordered command rules. A command that no rule matches is denied. */
+/**
+ * A privilege level and ordered command rules. A command that no rule matches is denied. Its vetoes
+ * come first, whatever the order that they were given in.
+ */
 public record Role(
     String name, int privilege, List<Rule> rules, @Since(3) List<Addition> additions) {
   public static final int FULL_PRIVILEGE = 15;
@@ -22,9 +26,29 @@ public record Role(
       Pattern.compile(
           "(?i)(?<![\\\\^])(?:[\\r\\n]|\\\\[rn])++(?=\\$?+$|[|)][^]]*+$)|(?<=\\|)[\\r\\n]++| ?\\\\?<cr\\\\?>");
 
-  /** An RE2 pattern, matched against a whole command without regard to case. */
-  public record Rule(boolean permit, String pattern) {
+  /**
+   * An RE2 pattern, matched against a whole command without regard to case.
+   *
+   * @param isVeto it is a {@code deny_always}, which no other role's permit overrides
+   */
+  public record Rule(boolean permit, String pattern, @Since(7) boolean isVeto) {
+    public Rule(boolean permit, String pattern) {
+      this(permit, pattern, false);
+    }
+
+    public static Rule veto(String pattern) {
+      return new Rule(false, pattern, true);
+    }
+
+    /** As a file has it. */
+    public String word() {
+      return permit ? "permit" : isVeto ? "deny_always" : "deny";
+    }
+
     public Rule {
+      if (permit && isVeto) {
+        throw Refused.invalid("A rule cannot both permit and deny.");
+      }
       if (pattern.length() > MAX_PATTERN_LENGTH) {
         throw Refused.invalid("A pattern is at most " + MAX_PATTERN_LENGTH + " characters.");
       }
@@ -53,13 +77,33 @@ public record Role(
           "A role has attributes for at most " + MAX_ADDITIONS + " platforms, and for each once.");
     }
     name = Names.label("role", name);
-    rules = List.copyOf(rules);
+    rules = rules.stream().sorted(Comparator.comparing(rule -> !rule.isVeto())).toList();
     if (privilege < 0 || privilege > FULL_PRIVILEGE) {
       throw Refused.invalid("A privilege level is 0 to 15.");
     }
     if (rules.size() > MAX_RULES) {
       throw Refused.invalid("A role has at most " + MAX_RULES + " rules.");
     }
+    // They are judged as a role of their own, with one more rule that permits the rest.
+    if (rules.size() == MAX_RULES && rules.getLast().isVeto()) {
+      throw Refused.invalid("A role has at most " + (MAX_RULES - 1) + " deny_always rules.");
+    }
+  }
+
+  public boolean hasVetoes() {
+    return !rules.isEmpty() && rules.getFirst().isVeto();
+  }
+
+  public List<Rule> vetoes() {
+    return rules.stream().takeWhile(Rule::isVeto).toList();
+  }
+
+  /** With these before its own rules. Those that then find no room are lost, which permits less. */
+  Role under(List<Rule> vetoes) {
+    Stream<Rule> denies = vetoes.stream().map(it -> new Rule(false, it.pattern()));
+    Stream<Rule> own = rules.stream().dropWhile(Rule::isVeto);
+    return new Role(
+        name, privilege, Stream.concat(denies, own).limit(MAX_RULES).toList(), additions);
   }
 
   /**

@@ -321,7 +321,9 @@ final class ChangePlan {
         (spec, at) -> {
           // Named first, so that a flaw in a role is not reported again for each of its grants.
           claim(RecordKind.ROLE, Names.fold(Specs.required(spec.name(), "name")), at);
-          put(Specs.role(spec, platforms));
+          Role role = Specs.role(spec, platforms);
+          specs.checkLevelFor(role);
+          put(role);
         });
     flaws.each("/grants", request.grants(), (spec, at) -> put(specs.grant(spec), at));
   }

@@ -57,7 +57,8 @@ record ClusterPicture(
             .map(it -> new ClusterReply.Shortage(it.getKey(), it.getValue().label()))
             .toList(),
         survey.canSave(),
-        unevenSettings());
+        unevenSettings(),
+        null);
   }
 
   private @Nullable List<String> unevenSettings() {

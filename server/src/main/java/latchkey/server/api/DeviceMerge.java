@@ -45,7 +45,8 @@ final class DeviceMerge {
         requireNonNullElseGet(given.otherAddresses(), () -> otherAddresses(given, stored)),
         null,
         null,
-        requireNonNullElse(given.upstream(), stored.upstream()));
+        requireNonNullElse(given.upstream(), stored.upstream()),
+        given.keepShortSecret());
   }
 
   private static List<String> groups(

@@ -46,9 +46,11 @@ final class DeviceSecrets {
     if (first == null && spec.secondSecret() == null) {
       return stored;
     }
-    var secrets = new ArrayList<>(List.of(first == null ? stored.getFirst() : seal(first, stored)));
+    int least = Boolean.TRUE.equals(spec.keepShortSecret()) ? 1 : shortest;
+    var secrets = new ArrayList<Bytes>();
+    secrets.add(first == null ? stored.getFirst() : seal(first, stored, least));
     if (spec.secondSecret() != null) {
-      secrets.add(seal(spec.secondSecret(), stored));
+      secrets.add(seal(spec.secondSecret(), stored, least));
     }
     return secrets;
   }
@@ -61,13 +63,17 @@ final class DeviceSecrets {
   }
 
   Bytes seal(String secret, List<Bytes> stored) {
+    return seal(secret, stored, shortest);
+  }
+
+  private Bytes seal(String secret, List<Bytes> stored, int least) {
     byte[] bytes = secret.getBytes(UTF_8);
     if (bytes.length == 0 || bytes.length > MAX_BYTES) {
       throw Refused.invalid("A secret has 1 to " + MAX_BYTES + " bytes.");
     }
-    if (secret.codePointCount(0, secret.length()) < shortest && !isAmong(stored, bytes)) {
+    if (secret.codePointCount(0, secret.length()) < least && !isAmong(stored, bytes)) {
       throw Refused.invalid(
-          "A new or changed secret has at least %d characters. The setting shortest_device_secret can lower that."
+          "A new or changed secret has at least %d characters. For a device that has a shorter one already, set keep_short_secret."
               .formatted(shortest));
     }
     if ((secret.contains("\n") || secret.contains("\r")) && !isAmong(stored, bytes)) {

@@ -42,11 +42,12 @@ final class PolicyWarnings {
 
     var warnings = new ArrayList<String>();
     SecretWarnings.warning(
-            "Roles that only deny, and so give no login and take nothing from other roles. Put each deny before the permits of the role that it is to limit",
+            "Roles that only deny, and so give no login and take nothing from other roles. Put each deny before the permits of the role that it is to limit, or write deny_always",
             after.policy().roles().values().stream()
                 .filter(
                     it ->
                         it.onlyDenies()
+                            && !it.rules().getLast().isVeto()
                             && (roles.contains(it.name()) || granted.contains(it.name())))
                 .map(Role::name)
                 .toList())
@@ -55,7 +56,7 @@ final class PolicyWarnings {
       Platform platform = profile.platform();
       List<Role> concerned =
           after.policy().roles().values().stream()
-              .filter(it -> !it.onlyDenies() && is.mayReach(it, platform))
+              .filter(it -> (!it.onlyDenies() || it.hasVetoes()) && is.mayReach(it, platform))
               .filter(
                   it ->
                       roles.contains(it.name())
@@ -123,7 +124,7 @@ final class PolicyWarnings {
   private static List<String> about(List<Role> roles, PlatformProfile profile) {
     var warnings = new ArrayList<String>();
     for (Role role : roles) {
-      if (role.privilege() < profile.lowestPrivilege()) {
+      if (!role.onlyDenies() && role.privilege() < profile.lowestPrivilege()) {
         warnings.add(
             "On %s a login is refused at privilege %d, which role %s has."
                 .formatted(profile.title(), role.privilege(), role.name()));
@@ -151,6 +152,7 @@ final class PolicyWarnings {
   private static boolean writesByNetconf(Role role, PlatformProfile profile) {
     return profile.netconfAtFullPrivilege()
         && role.privilege() == Role.FULL_PRIVILEGE
+        && !role.onlyDenies()
         && !permitsEverything(role);
   }
 

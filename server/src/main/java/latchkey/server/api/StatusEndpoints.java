@@ -25,9 +25,10 @@ import latchkey.server.api.http.StreamedJson;
 record StatusEndpoints(
     Broker broker, ClusterSearch auditSearch, String processId, PrometheusRegistry metrics) {
   List<Endpoint> all() {
+    var shortSecrets = new ShortSecrets(broker.settings().shortestDeviceSecret());
     return List.of(
         Endpoint.get("/v1/status", _ -> completedFuture(status())),
-        Endpoint.get("/v1/cluster", call -> cluster(call).thenApply(Bodies::reply)),
+        Endpoint.get("/v1/cluster", call -> cluster(call, shortSecrets).thenApply(Bodies::reply)),
         Endpoint.get("/console/reach", this::reach),
         Endpoint.get("/healthz", _ -> completedFuture(Reply.text("alive\n"))),
         Endpoint.get("/readyz", _ -> completedFuture(readiness())),
@@ -72,6 +73,14 @@ record StatusEndpoints(
                         .map(region -> Reach.of(region, Long.parseLong(given)))
                         .map(it -> Map.of("state", it.state(), "text", it.sentence()))
                         .toList()));
+  }
+
+  /** Only on request, since a server's first count would delay the answer to a revocation. */
+  private CompletableFuture<ClusterReply> cluster(Call call, ShortSecrets shortSecrets) {
+    return call.query().getOrDefault("count", List.of()).contains("short_secrets")
+        ? cluster(call)
+            .thenApplyAsync(it -> it.withShortSecrets(shortSecrets.in(broker.view().estate())))
+        : cluster(call);
   }
 
   private CompletableFuture<ClusterReply> cluster(Call call) {

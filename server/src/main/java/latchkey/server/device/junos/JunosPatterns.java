@@ -39,7 +39,7 @@ public record JunosPatterns(
   }
 
   public static JunosPatterns of(Rights rights) {
-    return of(rights.roles());
+    return of(rights.rolesUnderVetoes());
   }
 
   /** The role of highest privilege comes first. */
