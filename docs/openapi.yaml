@@ -519,6 +519,8 @@ paths:
     get:
       operationId: cluster
       summary: Every region and process, as far as this server can see them. A server with no lease answers 503.
+      parameters:
+        - {name: count, in: query, schema: {type: string, enum: [short_secrets]}}
       responses:
         "200":
           description: The cluster.
@@ -889,6 +891,7 @@ components:
         merge: {type: boolean, default: false, description: "Fields that are left out keep their stored values. Only then may platform and region be left out."}
         keep_groups: {type: array, items: {type: string, enum: [role, site, other]}, description: "In a merge, the stored groups that stay: role-*, site-*, or the rest."}
         upstream: {type: string, description: The upstream that judges its plain login names. Only an admin may give one.}
+        keep_short_secret: {type: boolean, default: false, description: Takes secrets that are shorter than shortest_device_secret. Not stored.}
     UpstreamSpec:
       type: object
       description: The TACACS+ server that some devices used before. docs/upstreams.md explains each field.
@@ -971,10 +974,11 @@ components:
         number: {type: string}
     Rule:
       type: object
-      description: An RE2 pattern under exactly one of the two. One that would be too large to run is refused.
+      description: An RE2 pattern under exactly one of the three. One that would be too large to run is refused.
       properties:
         permit: {type: string}
         deny: {type: string}
+        deny_always: {type: string, description: A denial that no other role's permit overrides. Such rules are stored first.}
     GrantSpec:
       type: object
       required: [name, role]
@@ -1382,6 +1386,7 @@ components:
         audit_shortages: {type: array, items: {$ref: "#/components/schemas/Shortage"}}
         can_save: {type: boolean, description: Whether a revocation could be saved through the server that answers.}
         uneven_settings: {type: array, items: {type: string}, description: A sentence for each lifetime or ceiling on which processes differ. Absent if there is none.}
+        short_secrets: {type: integer, description: How many devices have a secret below shortest_device_secret. Only if it was asked for.}
     Shortage:
       type: object
       required: [where, room]

@@ -205,6 +205,9 @@ public enum Feature {
   /** A role that only denies commands lets nobody log in, and raises nobody's privilege. */
   ROLES_THAT_ONLY_DENY(7),
 
+  /** A role can have denials that no other role's permit overrides. */
+  DENY_ALWAYS(7),
+
   /** Where a standing name is offered, a second sign-in gets a spare one, and so its own line. */
   SPARE_NAMES(7),
 

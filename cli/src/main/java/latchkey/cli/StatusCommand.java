@@ -42,7 +42,8 @@ final class StatusCommand implements Callable<Integer> {
     try (Connection connection = cluster.connect()) {
       ClusterReply reply =
           waitSeconds == null
-              ? Connection.await(connection.client().clusterWithShortSecrets(connection.credential()))
+              ? Connection.await(
+                  connection.client().clusterWithShortSecrets(connection.credential()))
               : new Settling(connection, changingSettings).await(Duration.ofSeconds(waitSeconds));
       output.report(reply, output.isJson() ? "" : describe(reply) + localLocks(reply, connection));
     } catch (ProblemException e) {

@@ -67,6 +67,7 @@ public record DeviceSpec(
         null,
         null,
         null,
+        null,
         null);
   }
 

@@ -324,6 +324,7 @@ record LateDenials(
             removedAccounts.stream().map(Edit.RemovePrincipal::new),
             grants.stream()
                 .filter(late -> !late.equals(Known.grant(late.name(), estate)))
+                .filter(late -> !estate.policy().onlyTakes(late.name()))
                 .map(late -> new Edit.RemoveGrant(late.name())))
         .filter(estate::differs)
         .toList();

@@ -12,6 +12,7 @@ import latchkey.feed.Mirror;
 import latchkey.model.Digest;
 import latchkey.model.Names;
 import latchkey.model.estate.Edit;
+import latchkey.model.estate.Estate;
 import latchkey.model.marks.Mark;
 import latchkey.model.marks.Marks;
 import latchkey.wire.Codec;
@@ -74,7 +75,8 @@ public final class UnreadAudit {
     for (String grant : lost.grants()) {
       var removal = new Edit.RemoveGrant(grant);
       String line = "remove grant:" + grant;
-      if (isNew(lost, line) && mirror.view().estate().differs(removal)) {
+      Estate estate = mirror.view().estate();
+      if (isNew(lost, line) && estate.differs(removal) && !estate.policy().onlyTakes(grant)) {
         mirror.step(new Delta.Edited(List.of(removal)));
         lines.add(line);
       }

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Whatever the earlier view permits and the later one refuses must have a key (P6). What the
  * delta only gives has none, since a key makes requests wait. A new grant only gives, because a
- * command is permitted if any one of its user's roles permits it.
+ * command is permitted if any one of its user's roles permits it, but for {@link NewVetoes}.
  */
 @SuppressWarnings("ReferenceEquality")
 final class LossFinder {
@@ -105,11 +105,19 @@ final class LossFinder {
         || !old.upstreams().equals(next.upstreams())) {
       return false;
     }
+    var vetoes = new NewVetoes(old, next);
+    vetoes.grants().forEach(this::addVetoing);
+    vetoes.principals().forEach(this::addRightsOf);
     // Devices go by the edits, since one that is only resealed differs too and has lost nothing.
     for (List<Edit> chunk : chunks) {
       for (Edit edit : chunk) {
         switch (edit) {
-          case Edit.PutDevice(Device device) -> addDevice(device.name());
+          case Edit.PutDevice(Device device) -> {
+            addDevice(device.name());
+            if (vetoes.reaches(device.name())) {
+              addRightsOn(device);
+            }
+          }
           case Edit.RemoveDevice(String name) -> addDevice(name);
           case Edit.RemovePrincipal(String name) -> addRightsOf(name);
           default -> {}
@@ -184,6 +192,14 @@ final class LossFinder {
       if (!grant.equals(now) && !grant.lacksApproval()) {
         addGrant(grant, now != null && hasTheSameTerms(grant, now) ? now : null);
       }
+    }
+  }
+
+  private void addVetoing(Grant grant) {
+    if (grant.principalGroups().isEmpty()) {
+      grant.principals().forEach(this::addRightsOf);
+    } else {
+      keys.add(LossKeys.rights(EVERYTHING, EVERYTHING));
     }
   }
 

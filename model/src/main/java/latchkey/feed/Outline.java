@@ -1,8 +1,5 @@
 package latchkey.feed;
 
-import latchkey.model.Names;
-import java.util.stream.Stream;
-import java.util.TreeSet;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
@@ -15,8 +12,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import latchkey.model.Names;
 import latchkey.model.Prefix;
 import latchkey.model.estate.Account;
 import latchkey.model.estate.Device;
@@ -111,7 +111,9 @@ record Outline(List<Notice> notices, List<Doubt> doubts) {
     return new Outline(List.of(losses), List.copyOf(doubts));
   }
 
-  /** For a change of any size, since the outlines before it may have left out who joined a group. */
+  /**
+   * For a change of any size, since the outlines before it may have left out who joined a group.
+   */
   static List<Doubt> underNewVetoes(Notice notice, Estate before, Estate after) {
     var vetoes = new NewVetoes(before, after);
     Set<String> principals = new TreeSet<>(vetoes.principals().toList());

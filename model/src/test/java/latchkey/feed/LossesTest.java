@@ -272,9 +272,7 @@ class LossesTest {
       case 10, 11 ->
           new Edit.PutRole(
               new Role(
-                  one(ROLES),
-                  random.nextInt(2),
-                  COMMANDS.stream().map(this::anyRule).toList()));
+                  one(ROLES), random.nextInt(2), COMMANDS.stream().map(this::anyRule).toList()));
       default -> new Edit.PutGrant(anyGrant());
     };
   }

@@ -373,7 +373,7 @@ public final class Replay {
 
   private void removeGrants(Predicate<Grant> which) {
     for (Grant grant : mirror.view().estate().policy().grants().values()) {
-      if (which.test(grant)) {
+      if (which.test(grant) && !mirror.view().estate().policy().onlyTakes(grant.name())) {
         mirror.step(new Delta.Edited(List.of(new Edit.RemoveGrant(grant.name()))));
         notes.add("Grant " + grant.name() + " is removed, because it or its role is an old one.");
       }

@@ -32,6 +32,7 @@ import latchkey.model.marks.Subject;
 import latchkey.model.platforms.Platform;
 import latchkey.model.policy.Grant;
 import latchkey.model.policy.Occasion;
+import latchkey.model.policy.Rights;
 import latchkey.model.policy.Role;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
@@ -79,6 +80,45 @@ class OutlinesTest {
     }
 
     assertThat(permits).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void theyLeaveOutNoVeto(long seed) {
+    random = new SplittableRandom(seed);
+    edit(IntStream.range(0, 4).mapToObj(this::role));
+    edit(
+        Stream.of(
+            new Edit.PutRole(new Role("all", 1, List.of(new Role.Rule(true, ".*")))),
+            new Edit.PutRole(new Role("never", 0, List.of(Role.Rule.veto("reload")))),
+            new Edit.PutGrant(new Grant("all", List.of("*"), List.of("*"), "all"))));
+    int vetoed = 0;
+
+    for (int step = 0; step < 40; step++) {
+      behind.jumpTo(directory.view());
+      IntStream.range(0, 1 + random.nextInt(4)).forEach(_ -> changeSomething());
+      List<String> people = random.nextBoolean() ? group() : List.of("*");
+      edit(Stream.of(new Edit.PutGrant(new Grant("never-" + step % 3, people, group(), "never"))));
+      changeSomething();
+      Knowledge known = outlined();
+      for (int pair = 0; pair < 2000; pair++) {
+        String user = "person-" + random.nextInt(PEOPLE);
+        String device = "device-" + random.nextInt(DEVICES);
+        Rights truth = directory.view().estate().rights(user, device, Occasion.at(0));
+        Rights told = known.estate().rights(user, device, Occasion.at(0));
+        if (truth != null && !truth.permits("reload") && told != null) {
+          vetoed++;
+          assertThat(
+                  !told.permits("reload")
+                      || known.doubts(user, device)
+                      || known.outlook().moves(device, known.view().index()))
+              .as("%s on %s at step %d", user, device, step)
+              .isTrue();
+        }
+      }
+    }
+
+    assertThat(vetoed).isGreaterThan(100);
   }
 
   @Test

@@ -57,7 +57,8 @@ final class YamlEstate {
           "name",
           "address",
           "permit",
-          "deny");
+          "deny",
+          "deny_always");
   private static final int MAX_DEPTH = 6;
 
   /** Ends the reading of a file whose structure is wrong. */

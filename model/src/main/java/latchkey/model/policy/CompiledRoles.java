@@ -1,10 +1,10 @@
 package latchkey.model.policy;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

@@ -123,8 +123,8 @@ public final class Policy {
 
   /** Null if no grant gives the principal a role on the device that does more than deny. */
   public @Nullable Rights rights(Principal principal, Device device, Occasion occasion) {
-    Set<String> held = givingRolesOf(principal, device, occasion);
-    return held.isEmpty() ? null : compiled.rights(held, device.platform().label());
+    Set<String> held = rolesOf(principal, device, occasion);
+    return onlyDenying.containsAll(held) ? null : compiled.rights(held, device.platform().label());
   }
 
   /** Whether a grant that covers the two gives its role. A request holds within its rule alone. */
@@ -162,8 +162,29 @@ public final class Policy {
     return giving;
   }
 
+  /** What is forbidden to everybody stays forbidden in an emergency. */
+  private Set<String> pureVetoesOn(Principal principal, Device device, Occasion emergency) {
+    var ordinary = new Occasion(emergency.timeMs(), emergency.remoteAddress(), false);
+    return rolesOf(principal, device, ordinary).stream()
+        .filter(this::onlyVetoes)
+        .collect(toUnmodifiableSet());
+  }
+
+  /** Whether removing the grant could only give rights. */
+  public boolean onlyTakes(String grant) {
+    Grant it = grants.get(grant);
+    return it != null && onlyVetoes(it.role());
+  }
+
+  private boolean onlyVetoes(String role) {
+    return onlyDenying.contains(role) && requireNonNull(roles.get(role)).hasVetoes();
+  }
+
   private Set<String> rolesOf(Principal principal, Device device, Occasion occasion) {
-    Set<String> plain = occasion.emergency() ? Set.of() : index().roles(principal, device);
+    Set<String> plain =
+        occasion.emergency()
+            ? pureVetoesOn(principal, device, occasion)
+            : index().roles(principal, device);
     List<Grant> others = index().narrow.find(principal, device, occasion);
     if (others.isEmpty()) {
       return plain;

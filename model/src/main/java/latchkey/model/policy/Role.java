@@ -1,9 +1,9 @@
 package latchkey.model.policy;
 
-import java.util.stream.Stream;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import latchkey.model.Names;
 import latchkey.model.Refused;
 import latchkey.model.commands.DeadSpaces;

@@ -160,6 +160,6 @@ class RightsTest {
 
   private static Rights rights(Platform platform, Role... roles) {
     return new Rights(
-        Stream.of(roles).map(Rights::compile).toList(), Shipped.named(platform.label()));
+        Stream.of(roles).map(Rights::compile).toList(), List.of(), Shipped.named(platform.label()));
   }
 }

@@ -135,7 +135,7 @@ record Shape<T>(RecordKind kind, List<Field<T>> fields) {
                   "rules",
                   role ->
                       role.rules().stream()
-                          .map(rule -> Map.of(rule.permit() ? "permit" : "deny", rule.pattern()))
+                          .map(rule -> Map.of(rule.word(), rule.pattern()))
                           .toList()),
               new Shown<>(
                   "attributes",

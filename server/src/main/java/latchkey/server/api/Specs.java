@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import latchkey.api.DeviceSpec;
 import latchkey.api.GrantSpec;
 import latchkey.api.MarkSpec;
@@ -295,11 +296,21 @@ final class Specs {
   }
 
   private static Role.Rule rule(RoleSpec.Rule spec) {
-    if ((spec.permit() == null) == (spec.deny() == null)) {
-      throw Refused.invalid("A rule has either 'permit' or 'deny'.");
+    List<String> given =
+        Stream.of(spec.permit(), spec.deny(), spec.denyAlways()).filter(Objects::nonNull).toList();
+    if (given.size() != 1) {
+      throw Refused.invalid(
+          spec.denyAlways() == null
+              ? "A rule has either 'permit' or 'deny'."
+              : "A rule with 'deny_always' has no 'permit' or 'deny'.");
     }
-    String pattern = requireNonNullElse(spec.permit(), spec.deny());
-    return new Role.Rule(spec.permit() != null, pattern);
+    return new Role.Rule(spec.permit() != null, given.getFirst(), spec.denyAlways() != null);
+  }
+
+  void checkLevelFor(Role role) {
+    if (role.hasVetoes() && !Feature.DENY_ALWAYS.isOnAt(level)) {
+      throw Refused.invalid("'deny_always' needs feature level 7. Run: latchkey upgrade");
+    }
   }
 
   /** For a new or changed role. A stored one is matched without such text. */
