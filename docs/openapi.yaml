@@ -910,6 +910,7 @@ components:
         privilege: {type: integer, minimum: 0, maximum: 15}
         rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
         attributes: {type: array, items: {$ref: "#/components/schemas/Attributes"}}
+        verbatim: {type: boolean, default: false, description: "The rules see the whole line as it was sent, and tell capitals apart."}
     Attributes:
       type: object
       description: What a role adds to the replies of one platform.

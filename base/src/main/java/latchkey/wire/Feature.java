@@ -205,7 +205,7 @@ public enum Feature {
   /** A role that only denies commands lets nobody log in, and raises nobody's privilege. */
   ROLES_THAT_ONLY_DENY(7),
 
-  /** A role can have denials that no other role's permit overrides. */
+  /** A role can have denials that no other role's permit overrides, and can be verbatim. */
   DENY_ALWAYS(7),
 
   /** Where a standing name is offered, a second sign-in gets a spare one, and so its own line. */

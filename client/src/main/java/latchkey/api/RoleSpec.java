@@ -5,10 +5,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A privilege level and ordered command rules. The first rule that matches decides. */
 public record RoleSpec(
-    String name, Integer privilege, List<Rule> rules, @Nullable List<Attributes> attributes) {
+    String name,
+    Integer privilege,
+    List<Rule> rules,
+    @Nullable List<Attributes> attributes,
+    @Nullable Boolean verbatim) {
   /** With no attributes. */
   public RoleSpec(String name, Integer privilege, List<Rule> rules) {
-    this(name, privilege, rules, null);
+    this(name, privilege, rules, null, null);
   }
 
   /** What the role adds to the replies of one platform. */

@@ -79,7 +79,7 @@ public record Restore(
           switch (hashed.orElse(null)) {
             case OfAccount it when it.principal().usesEmergencyAccess() -> Feature.EMERGENCY_ACCESS;
             case OfGrant it when it.grant().emergency() -> Feature.EMERGENCY_ACCESS;
-            case OfGrant it when it.role().hasVetoes() -> Feature.DENY_ALWAYS;
+            case OfGrant it when it.role().hasVetoesOrIsVerbatim() -> Feature.DENY_ALWAYS;
             case OfAccount it when !it.principal().aliases().isEmpty() -> Feature.ALIASES;
             case OfAccount it when it.principal().usesCompanyIdentities() ->
                 Feature.COMPANY_IDENTITIES;

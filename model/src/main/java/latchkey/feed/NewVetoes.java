@@ -50,7 +50,11 @@ final class NewVetoes {
         .filter(
             it ->
                 !it.equals(old.grants().get(it.name()))
-                    || !roleOf(it, old).vetoes().containsAll(roleOf(it, after.policy()).vetoes()));
+                    || vetoesMore(roleOf(it, after.policy()), roleOf(it, old)));
+  }
+
+  private static boolean vetoesMore(Role role, Role old) {
+    return role.verbatim() != old.verbatim() || !old.vetoes().containsAll(role.vetoes());
   }
 
   /** Those that have joined a group which such a grant names. */

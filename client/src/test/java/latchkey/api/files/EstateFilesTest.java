@@ -319,7 +319,7 @@ class EstateFilesTest {
             """))
         .containsExactly(
             "a.yaml:3: 'privilege' must be a whole number.",
-            "a.yaml:5: There is no field 'rule' here. The fields are attributes, name, privilege, rules.",
+            "a.yaml:5: There is no field 'rule' here. The fields are attributes, name, privilege, rules, verbatim.",
             "a.yaml:7: A principal is a set of named fields, such as 'name: ...'.",
             "a.yaml:8: 'groups' must be a list.",
             "a.yaml:9: There is no list 'device'. Use principals, devices, roles, grants, platforms and upstreams, or remove.");

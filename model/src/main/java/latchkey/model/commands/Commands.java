@@ -43,6 +43,11 @@ public final class Commands {
     return new TidyLine().parts(line, grammar);
   }
 
+  /** With single spaces and without its {@code <cr>}, but otherwise as the device sent it. */
+  public static String asSent(CharSequence line) {
+    return TidyLine.tidied(ArgumentLists.plain(line.toString()));
+  }
+
   static List<Part> partsBetweenSigns(String tidy, Grammar grammar) {
     var parts = new ArrayList<Part>(2);
     for (String command : CommandLine.split(tidy, grammar)) {
@@ -57,7 +62,7 @@ public final class Commands {
    * names and without its filters. So too for each command of a chain, and without its {@code do}.
    */
   public static List<String> spellings(String line, List<Part> parts, Grammar grammar) {
-    String sent = Names.fold(TidyLine.tidied(ArgumentLists.plain(line)));
+    String sent = Names.fold(asSent(line));
     var all = new LinkedHashSet<>(spellingsOf(sent, parts, grammar));
     if (!grammar.has(Grammar.Trait.ARGUMENT_LISTS)) {
       for (String whole : CommandLine.links(sent, grammar)) {

@@ -143,6 +143,7 @@ public record Inviter(String name, List<String> groups, @Since(6) List<String> k
     List<Role.Rule> sure = everything < 0 ? first : first.subList(0, everything + 1);
     return role.privilege() <= other.privilege()
         && role.additions().equals(other.additions())
+        && role.verbatim() == other.verbatim()
         && ((everything >= 0 && !onJunos)
             || role.rules().stream().filter(Role.Rule::permit).allMatch(sure::contains));
   }

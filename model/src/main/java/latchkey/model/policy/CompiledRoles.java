@@ -24,7 +24,7 @@ final class CompiledRoles {
   private static final class Slot {
     final Role role;
     private @Nullable CompiledRole compiled;
-    private @Nullable CompiledRole vetoes;
+    private @Nullable List<CompiledRole> vetoes;
 
     Slot(Role role) {
       this.role = role;
@@ -37,7 +37,7 @@ final class CompiledRoles {
       return compiled;
     }
 
-    synchronized CompiledRole vetoes() {
+    synchronized List<CompiledRole> vetoes() {
       if (vetoes == null) {
         vetoes = Rights.compileVetoes(role);
       }
@@ -117,7 +117,10 @@ final class CompiledRoles {
             .toList();
     return new Rights(
         held.stream().filter(it -> !it.role.onlyDenies()).map(Slot::compiled).toList(),
-        held.stream().filter(it -> it.role.hasVetoes()).map(Slot::vetoes).toList(),
+        held.stream()
+            .filter(it -> it.role.hasVetoes())
+            .flatMap(it -> it.vetoes().stream())
+            .toList(),
         requireNonNull(platforms.get(platform)));
   }
 }

@@ -1,10 +1,12 @@
 package latchkey.model.policy;
 
+import latchkey.model.commands.Commands;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import latchkey.model.Refused;
 import latchkey.model.commands.CommandPattern;
 import latchkey.model.commands.Commands.Part;
@@ -50,11 +52,17 @@ public final class Rights {
     return new CompiledRole(role, patternsOf(role, _ -> {}));
   }
 
-  /** A role of the same name that permits all but what this one vetoes. */
-  static CompiledRole compileVetoes(Role role) {
+  /**
+   * Roles of the same name that permit all but what this one vetoes. A verbatim veto holds for the
+   * parts of a line too, which is how another role may permit it.
+   */
+  static List<CompiledRole> compileVetoes(Role role) {
     var rules = new ArrayList<>(role.vetoes());
     rules.add(new Role.Rule(true, ".*"));
-    return compile(new Role(role.name(), role.privilege(), rules));
+    return Stream.of(false, role.verbatim())
+        .distinct()
+        .map(verbatim -> compile(new Role(role.name(), 0, rules, List.of(), verbatim)))
+        .toList();
   }
 
   /** Refuses a role that has a pattern which is not valid RE2, or is not safe to run. */
@@ -90,7 +98,9 @@ public final class Rights {
         if (steps > MAX_ROLE_STEPS) {
           throw Refused.invalid("With the rules before it, it is too large. Use smaller counts.");
         }
-        patterns.put(index, CommandPattern.of(rule.patternToMatch()));
+        patterns.put(
+            index,
+            CommandPattern.of(role.verbatim() ? "(?-i)" + rule.pattern() : rule.patternToMatch()));
       } catch (Refused flaw) {
         onFlaw.accept(
             "Role %s has a bad pattern in rule %d%s. %s"
@@ -175,6 +185,15 @@ public final class Rights {
         hearing.part.toString());
   }
 
+  /** For a verbatim role the line is its own only part, and has no other spellings. */
+  private boolean lets(CompiledRole role, CharSequence line, List<Part> parts, Hearing hearing) {
+    if (!role.role().verbatim() || parts.isEmpty()) {
+      return role.permits(line, parts, profile.grammar(), hearing);
+    }
+    var whole = new Part(Commands.asSent(line), List.of());
+    return role.permits("", List.of(whole), profile.grammar(), hearing);
+  }
+
   private List<Part> partsOf(CharSequence command, Hearing hearing) {
     hearing.budget.setTo(MAX_COMMAND_WORK);
     return hearing.line.parts(command, profile.grammar());
@@ -183,7 +202,7 @@ public final class Rights {
   private @Nullable CompiledRole vetoing(CharSequence command, List<Part> parts, Hearing hearing) {
     for (int i = 0; i < vetoes.size(); i++) {
       hearing.budget.raiseTo(MIN_ROLE_WORK);
-      if (!vetoes.get(i).permits(command, parts, profile.grammar(), hearing)) {
+      if (!lets(vetoes.get(i), command, parts, hearing)) {
         return vetoes.get(i);
       }
     }
@@ -195,7 +214,7 @@ public final class Rights {
       CharSequence command, List<Part> parts, Hearing hearing) {
     for (int i = 0; i < roles.size(); i++) {
       hearing.budget.raiseTo(MIN_ROLE_WORK);
-      if (roles.get(i).permits(command, parts, profile.grammar(), hearing)) {
+      if (lets(roles.get(i), command, parts, hearing)) {
         return roles.get(i);
       }
     }

@@ -13,9 +13,16 @@ import latchkey.wire.Since;
 /**
  * A privilege level and ordered command rules. A command that no rule matches is denied. Its vetoes
  * come first, whatever the order that they were given in.
+ *
+ * @param verbatim its rules see the whole line as it was sent, as those of tac_plus and ISE do, and
+ *     tell capitals apart
  */
 public record Role(
-    String name, int privilege, List<Rule> rules, @Since(3) List<Addition> additions) {
+    String name,
+    int privilege,
+    List<Rule> rules,
+    @Since(3) List<Addition> additions,
+    @Since(7) boolean verbatim) {
   public static final int FULL_PRIVILEGE = 15;
   public static final int MAX_RULES = 500;
   public static final int MAX_PATTERN_LENGTH = 500;
@@ -103,7 +110,7 @@ public record Role(
     Stream<Rule> denies = vetoes.stream().map(it -> new Rule(false, it.pattern()));
     Stream<Rule> own = rules.stream().dropWhile(Rule::isVeto);
     return new Role(
-        name, privilege, Stream.concat(denies, own).limit(MAX_RULES).toList(), additions);
+        name, privilege, Stream.concat(denies, own).limit(MAX_RULES).toList(), additions, verbatim);
   }
 
   /**
@@ -112,6 +119,15 @@ public record Role(
    */
   public boolean onlyDenies() {
     return !rules.isEmpty() && additions.isEmpty() && rules.stream().noneMatch(Rule::permit);
+  }
+
+  public Role(String name, int privilege, List<Rule> rules, List<Addition> additions) {
+    this(name, privilege, rules, additions, false);
+  }
+
+  /** Whether it has anything that came with {@link latchkey.wire.Feature#DENY_ALWAYS}. */
+  public boolean hasVetoesOrIsVerbatim() {
+    return hasVetoes() || verbatim;
   }
 
   /** With no additions. */

@@ -65,6 +65,16 @@ class VetoesTest {
                 ALL));
   }
 
+  @Test
+  void aVerbatimRoleSeesTheLineAsItWasSent() {
+    var rules = List.of(new Role.Rule(false, ".*secret.*"), new Role.Rule(true, "show vrf RED.*"));
+    Rights exact = requireNonNull(rights(new Role("old", 1, rules, List.of(), true)));
+
+    assertThat(exact.permits("show  vrf RED | redirect x <cr>")).isTrue();
+    assertThat(List.of("show vrf red", "do show vrf RED", "show vrf RED | include secret", ""))
+        .noneMatch(exact::permits);
+  }
+
   private static @Nullable Rights rights(Role... held) {
     var roles = new TreeMap<String, Role>();
     var grants = new TreeMap<String, Grant>();

@@ -35,7 +35,10 @@ record Explanation(Knowledge known, Principal principal, Device device, Occasion
         arguments.isEmpty() ? ArgumentLists.spellTyped(command) : ArgumentLists.spell(arguments);
     Rights.Ruling ruling =
         rights.explain(rights.profile().grammar().sendsArgumentLists() ? spelt : command);
-    if (!ruling.permit() && rights.roles().size() > 1) {
+    Role role = requireNonNull(policy.roles().get(ruling.role()));
+    if (ruling.rule() != 0 && role.rules().get(ruling.rule() - 1).isVeto()) {
+      notes.addFirst("The rule is a deny_always, which no other role's permit overrides.");
+    } else if (!ruling.permit() && rights.roles().size() > 1) {
       List<String> others = rights.roles().stream().skip(1).map(Role::name).toList();
       notes.addFirst("The user's other roles deny it too: " + String.join(", ", others) + ".");
     }
@@ -45,7 +48,6 @@ record Explanation(Knowledge known, Principal principal, Device device, Occasion
             .filter(grant -> policy.isInForce(grant, principal, device, occasion))
             .map(Grant::name)
             .toList();
-    Role role = requireNonNull(policy.roles().get(ruling.role()));
     Rights.flaws(role)
         .forEach(
             flaw ->
@@ -83,7 +85,8 @@ record Explanation(Knowledge known, Principal principal, Device device, Occasion
       if (!grant.covers(principal, device)) {
         continue;
       }
-      if (requireNonNull(policy.roles().get(grant.role())).onlyDenies()) {
+      Role role = requireNonNull(policy.roles().get(grant.role()));
+      if (role.onlyDenies() && !role.hasVetoes()) {
         notes.add(
             "The role %s only denies, so it gives nothing and takes nothing from other roles."
                 .formatted(grant.role()));

@@ -140,7 +140,8 @@ record Shape<T>(RecordKind kind, List<Field<T>> fields) {
               new Shown<>(
                   "attributes",
                   role -> role.additions().stream().map(PlatformSpecs::of).toList(),
-                  true)));
+                  true),
+              new Shown<>("verbatim", role -> role.verbatim() ? true : List.of(), true)));
 
   static final Shape<PlatformProfile> PLATFORM =
       new Shape<>(

@@ -292,7 +292,8 @@ final class Specs {
         required(spec.name(), "name"),
         required(spec.privilege(), "privilege"),
         listed(spec.rules(), "rules").stream().map(Specs::rule).toList(),
-        Flaws.items("attributes", spec.attributes(), platforms::addition));
+        Flaws.items("attributes", spec.attributes(), platforms::addition),
+        requireNonNullElse(spec.verbatim(), false));
   }
 
   private static Role.Rule rule(RoleSpec.Rule spec) {
@@ -308,8 +309,9 @@ final class Specs {
   }
 
   void checkLevelFor(Role role) {
-    if (role.hasVetoes() && !Feature.DENY_ALWAYS.isOnAt(level)) {
-      throw Refused.invalid("'deny_always' needs feature level 7. Run: latchkey upgrade");
+    if (role.hasVetoesOrIsVerbatim() && !Feature.DENY_ALWAYS.isOnAt(level)) {
+      throw Refused.invalid(
+          "'deny_always' and 'verbatim' need feature level 7. Run: latchkey upgrade");
     }
   }
 
