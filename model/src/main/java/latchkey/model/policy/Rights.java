@@ -1,6 +1,5 @@
 package latchkey.model.policy;
 
-import latchkey.model.commands.Commands;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -9,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import latchkey.model.Refused;
 import latchkey.model.commands.CommandPattern;
+import latchkey.model.commands.Commands;
 import latchkey.model.commands.Commands.Part;
 import latchkey.model.commands.PatternCost;
 import latchkey.model.commands.PatternSet;
