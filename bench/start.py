@@ -109,7 +109,8 @@ def measure(folder: Path, latchkey: Path, cpus: list[str], options: argparse.Nam
     snapshots = Path(server["snapshot_dir"])
     # Every start then reads one base and no increment, so that runs can be compared.
     time.sleep(SETTLE_S)
-    shutil.rmtree(snapshots)
+    for file in snapshots.glob("*.snapshot"):
+        file.unlink()
     while not list(snapshots.glob("base*")):
         time.sleep(0.1)
     subprocess.run([latchkey, "lab", "kill", SERVER, "--dir", folder], check=True)
@@ -120,7 +121,7 @@ def measure(folder: Path, latchkey: Path, cpus: list[str], options: argparse.Nam
         for flags, neighbours in (("lone", 1), ("crowd", 1000)):
             config.with_name("servers-on-host").write_text(f"{neighbours}\n")
             for state in ("with", "without")[: 1 if options.only_with else 2]:
-                shutil.rmtree(snapshots)
+                shutil.rmtree(snapshots, ignore_errors=True)
                 if state == "with":
                     shutil.copytree(kept, snapshots, copy_function=os.link)
                 figures = start(command, server, device, shells)

@@ -9,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +25,8 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class StartTurn implements AutoCloseable {
   /** How often a holder should call {@link #showLife}. */
   public static final long LIFE_PERIOD_MS = 4000;
+
+  private static final String STARTS = "latchkey-start-";
 
   /** A holder that shows no life for this long is probably paused. */
   private static final Duration HOLDER_PATIENCE = Duration.ofSeconds(10);
@@ -50,7 +53,28 @@ public final class StartTurn implements AutoCloseable {
 
   /** Blocks until one of the CPUs that this process may use has no other start. */
   public static StartTurn await() {
-    return await("latchkey-start-", allowedCpus(), HOLDER_PATIENCE);
+    return await(STARTS, allowedCpus(), HOLDER_PATIENCE);
+  }
+
+  /**
+   * Blocks until no start waits for one of this process's CPUs, or for ten seconds. What a server
+   * can do after it has opened its ports then keeps no other server from opening its own.
+   */
+  public static void awaitALull() throws InterruptedException {
+    awaitALull(STARTS, allowedCpus(), HOLDER_PATIENCE);
+  }
+
+  /** A waiter is woken when its holder ends, so a turn that is found free had no waiter. */
+  static boolean awaitALull(String prefix, int[] cpus, Duration patience)
+      throws InterruptedException {
+    long endNs = System.nanoTime() + patience.toNanos();
+    try (var turn = new StartTurn()) {
+      MemorySegment[] names = turn.addresses(prefix, cpus);
+      do {
+        NANOSECONDS.sleep(LOOK_AROUND_NS);
+      } while (!turn.takeAny(names) && System.nanoTime() < endNs);
+      return turn.isHeld();
+    }
   }
 
   /** The machine's one turn for other work of this name, or empty while another process has it. */
@@ -62,10 +86,7 @@ public final class StartTurn implements AutoCloseable {
 
   static StartTurn await(String prefix, int[] cpus, Duration patience) {
     var turn = new StartTurn();
-    var names = new MemorySegment[cpus.length];
-    for (int i = 0; i < cpus.length; i++) {
-      names[i] = turn.address(prefix + cpus[i]);
-    }
+    MemorySegment[] names = turn.addresses(prefix, cpus);
     long endNs = System.nanoTime() + MOST_PATIENCES * patience.toNanos();
     boolean moving = true;
     while (!turn.takeAny(names) && moving && System.nanoTime() < endNs) {
@@ -146,6 +167,10 @@ public final class StartTurn implements AutoCloseable {
   /** Where Unix sockets are forbidden, every call on the result fails, and nobody waits. */
   private int open() {
     return linux.call(Call.SOCKET, AF_UNIX, SOCK_STREAM | Linux.NONBLOCK_CLOEXEC, 0);
+  }
+
+  private MemorySegment[] addresses(String prefix, int[] cpus) {
+    return Arrays.stream(cpus).mapToObj(it -> address(prefix + it)).toArray(MemorySegment[]::new);
   }
 
   private MemorySegment address(String name) {

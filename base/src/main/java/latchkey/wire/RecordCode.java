@@ -45,7 +45,7 @@ final class RecordCode {
     self = ClassDesc.of(type.getName() + "$Code");
     components = type.getRecordComponents();
     types = Arrays.stream(components).map(it -> describe(it.getType())).toArray(ClassDesc[]::new);
-    shapes = Arrays.stream(components).map(RecordCode::shapeOf).toArray(Shape[]::new);
+    shapes = Arrays.stream(components).map(Shape::ofComponent).toArray(Shape[]::new);
   }
 
   /** The class joins the record's nest, since many records are private. */
@@ -61,12 +61,6 @@ final class RecordCode {
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("cannot encode " + type, e);
     }
-  }
-
-  private static Shape shapeOf(RecordComponent component) {
-    Shape shape = Shape.of(component.getGenericType());
-    int level = Level.of(component);
-    return level == Level.FIRST ? shape : Shape.since(level, shape);
   }
 
   private void addMembers(ClassBuilder made) {

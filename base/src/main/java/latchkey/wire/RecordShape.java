@@ -2,23 +2,36 @@ package latchkey.wire;
 
 import org.jspecify.annotations.Nullable;
 
-/** A record is its components, in order. It is read through its constructor, which checks it. */
+/**
+ * A record is its components, in order. It is read through its constructor, which checks it.
+ *
+ * <p>A start meets most of its record types only a few times. So a type gets its {@link RecordCode}
+ * only once it has been used often enough to repay the making.
+ */
 final class RecordShape implements Shape {
-  private static final ClassValue<Shape> CODE =
+  static final int USES_BY_REFLECTION = 64;
+
+  private static final ClassValue<RecordShape> OF_TYPE =
       new ClassValue<>() {
         @Override
-        protected Shape computeValue(Class<?> type) {
-          return RecordCode.of(type);
+        protected RecordShape computeValue(Class<?> type) {
+          return new RecordShape(type);
         }
       };
 
   private final Class<?> type;
 
-  /** Made at first use, so that a process pays only for the messages that it meets. */
+  // Threads may race for these three, which costs only time.
   private volatile @Nullable Shape code;
+  private volatile @Nullable Shape reflected;
+  private int uses;
 
-  RecordShape(Class<?> type) {
+  private RecordShape(Class<?> type) {
     this.type = type;
+  }
+
+  static RecordShape of(Class<?> type) {
+    return OF_TYPE.get(type);
   }
 
   @Override
@@ -45,9 +58,19 @@ final class RecordShape implements Shape {
 
   private Shape code() {
     Shape known = code;
+    return known != null ? known : whileRare();
+  }
+
+  private Shape whileRare() {
+    if (++uses > USES_BY_REFLECTION) {
+      Shape made = RecordCode.of(type);
+      code = made;
+      return made;
+    }
+    Shape known = reflected;
     if (known == null) {
-      known = CODE.get(type);
-      code = known;
+      known = new ReflectedRecord(type);
+      reflected = known;
     }
     return known;
   }

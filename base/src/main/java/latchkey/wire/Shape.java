@@ -1,6 +1,7 @@
 package latchkey.wire;
 
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.List;
 import java.util.Optional;
@@ -30,7 +31,7 @@ public interface Shape {
     if (raw.isRecord()) {
       return raw.isAnnotationPresent(Enumerated.class)
           ? new EnumeratedShape(raw)
-          : new RecordShape(raw);
+          : RecordShape.of(raw);
     }
     if (raw.isEnum()) {
       return new EnumShape(raw);
@@ -38,8 +39,14 @@ public interface Shape {
     return raw.isSealed() ? new ChoiceShape(raw) : Scalar.of(raw);
   }
 
+  static Shape ofComponent(RecordComponent component) {
+    Shape shape = of(component.getGenericType());
+    int level = Level.of(component);
+    return level == Level.FIRST ? shape : since(level, shape);
+  }
+
   /** For a component that came with this level. Below it, nothing is written or read. */
-  static Shape since(int level, Shape later) {
+  private static Shape since(int level, Shape later) {
     return new Shape() {
       @Override
       public void write(Sink sink, Object value) {

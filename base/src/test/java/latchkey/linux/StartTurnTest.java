@@ -79,6 +79,17 @@ class StartTurnTest {
     assertThat(next).succeedsWithin(LONG);
   }
 
+  @Test
+  void aLullComesOnlyWithAFreeTurnAndLeavesItFree() throws InterruptedException {
+    try (var _ = StartTurn.await(prefix, new int[] {0}, LONG)) {
+      assertThat(StartTurn.awaitALull(prefix, new int[] {0}, BRIEF)).isFalse();
+      assertThat(StartTurn.awaitALull(prefix, new int[] {0, 1}, LONG)).isTrue();
+      try (var next = StartTurn.await(prefix, new int[] {1}, BRIEF)) {
+        assertThat(next.isHeld()).isTrue();
+      }
+    }
+  }
+
   private static CompletableFuture<Void> together(int count, Runnable start) {
     return CompletableFuture.allOf(
         Stream.generate(() -> runAsync(start, Thread.ofPlatform()::start))

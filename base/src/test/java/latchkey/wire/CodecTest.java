@@ -55,6 +55,28 @@ class CodecTest {
   }
 
   @Test
+  void aTypeReadsAndWritesAlikeBeforeAndAfterItGetsItsCode() {
+    record Fresh(long x, Optional<Shade> shade, @Since(3) int later, String name) {
+      Fresh {
+        assert x != 13;
+      }
+    }
+    Codec<Fresh> codec = Codec.of(Fresh.class);
+    var value = new Fresh(-7, Optional.of(Shade.DARK), 5, "a");
+    byte[] first = codec.encode(value);
+    record Loose(long x, Optional<Shade> shade, int later, String name) {}
+    byte[] unlucky = Codec.of(Loose.class).encode(new Loose(13, Optional.empty(), 0, ""));
+
+    for (int use = 0; use < RecordShape.USES_BY_REFLECTION; use++) {
+      assertThat(codec.encode(value)).isEqualTo(first);
+      assertThat(codec.decode(first)).isEqualTo(value);
+      assertThat(codec.decode(codec.encode(value, 2), 2))
+          .isEqualTo(new Fresh(-7, Optional.of(Shade.DARK), 0, "a"));
+      assertThatThrownBy(() -> codec.decode(unlucky)).hasMessageContaining("not a valid Fresh");
+    }
+  }
+
+  @Test
   void inputThatIsShortOrLongIsMalformed() {
     byte[] whole = FIGURES.encode(PATH);
     for (int length = 0; length <= whole.length + 1; length++) {
