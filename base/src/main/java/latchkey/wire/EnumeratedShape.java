@@ -21,7 +21,7 @@ final class EnumeratedShape implements Shape {
         throw new IllegalArgumentException(type + " has no constant " + name, e);
       }
     }
-    others = new RecordShape(type);
+    others = RecordShape.of(type);
     levels = new int[constants.size() + 1];
     Arrays.fill(levels, Level.FIRST);
     levels[constants.size()] = enumerated.othersSince();

@@ -82,7 +82,7 @@ public final class ServerNode {
   /** Set by the JVM flags for servers that have less than a core each. */
   private static final boolean CROWDED = Boolean.getBoolean("latchkey.crowded");
 
-  /** Turned off by the JVM flags for processes that end soon. */
+  /** Turned off by the JVM flags for processes that end soon, or that get few commands. */
   private static final boolean WARMS_UP = !Boolean.getBoolean("latchkey.start_cold");
 
   private final ServerConfig config;
@@ -179,7 +179,7 @@ public final class ServerNode {
     if (share != null) {
       share.serve(broker.authorizer()::permits);
     }
-    if (CROWDED || !WARMS_UP) {
+    if (!WARMS_UP) {
       broker.connectToItsShards().join();
     }
     broker.whenStillOpen().join();
@@ -188,10 +188,10 @@ public final class ServerNode {
     if (commandsFirst) {
       node.own(DevicePorts.open(devicePorts(), broker, requests));
     }
+    turn.close();
     BrokerMetrics.register(metrics, broker, audit, region);
     var upkeeps = new UpkeepMetrics(metrics, node.id(), upkeep);
     MemberMetrics.register(metrics, broker, log.inquiry, upkeeps, node.loop, region);
-    log.readOldFiles();
     new OverrideReader(node, broker, log.search).start();
     node.own(
         ApiServer.start(
@@ -204,7 +204,7 @@ public final class ServerNode {
             node.id(),
             metrics,
             requests));
-    turn.close();
+    Thread.ofPlatform().daemon().name("old-files").start(() -> readOldFiles(log));
     if (!commandsFirst) {
       broker.whenItKnowsItsDevices().join();
       node.own(DevicePorts.open(devicePorts(), broker, requests));
@@ -225,9 +225,21 @@ public final class ServerNode {
     node.own(
         Disconnector.start(
             broker, log.search, node.id(), region, node.resolve(config.radius()).getAddress()));
-    snapshots.readTheRest();
     node.runUntilStopped(
         "API " + config.api() + ", TACACS+ " + config.tacacs() + ", RADIUS " + config.radius());
+  }
+
+  /** No answer waits for these, so in a crowd they come after the other servers' starts. */
+  private void readOldFiles(ServerAudit log) {
+    try {
+      if (CROWDED) {
+        StartTurn.awaitALull();
+      }
+      log.readOldFiles();
+      snapshots.readTheRest();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** A raised ceiling takes a restart of each server that is to serve by it, so this shows one. */
@@ -285,7 +297,7 @@ public final class ServerNode {
   private void warmUp(ServerAudit audit, Broker broker, String region) {
     try (AuditWriter log = audit.discarding(node.id())) {
       WarmUp.run(
-          broker.auditedTo(new CountingAudit(log, new PrometheusRegistry())), region, CROWDED);
+          broker.auditedTo(new CountingAudit(log, new PrometheusRegistry())), region);
     } catch (IOException e) {
       LOG.info("The warm-up ended early: {}", e.getMessage());
     }
