@@ -296,8 +296,7 @@ public final class ServerNode {
   /** A server that cannot finish this still serves, if slowly at first. */
   private void warmUp(ServerAudit audit, Broker broker, String region) {
     try (AuditWriter log = audit.discarding(node.id())) {
-      WarmUp.run(
-          broker.auditedTo(new CountingAudit(log, new PrometheusRegistry())), region);
+      WarmUp.run(broker.auditedTo(new CountingAudit(log, new PrometheusRegistry())), region, false);
     } catch (IOException e) {
       LOG.info("The warm-up ended early: {}", e.getMessage());
     }
