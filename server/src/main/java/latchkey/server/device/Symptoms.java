@@ -49,8 +49,15 @@ final class Symptoms {
           "source",
           source,
           "details",
-          problem);
+          asASentence(problem));
     }
+  }
+
+  /** The log masks any other details as it would a device's own text, as in "wrong key: ...". */
+  private static String asASentence(String problem) {
+    return problem.isEmpty() || problem.endsWith(".")
+        ? problem
+        : Character.toUpperCase(problem.charAt(0)) + problem.substring(1) + ".";
   }
 
   /** For a device that has two secrets. {@code field} is that of its record which it has used. */

@@ -7,6 +7,8 @@ import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import latchkey.model.Shipped;
+import latchkey.server.audit.masking.CommandSecrets;
 import org.junit.jupiter.api.Test;
 
 class SymptomsTest {
@@ -30,13 +32,23 @@ class SymptomsTest {
     symptoms.usedSecret("r1", "second_secret");
     symptoms.usedSecret("r1", "second_secret");
 
-    String drop = "dropped device r1 protocol tacacs source 192.0.2.1 details wrong key";
+    String drop = "dropped device r1 protocol tacacs source 192.0.2.1 details Wrong key.";
     assertThat(records)
         .containsExactly(
             drop,
             drop,
             "secret_used device r1 field secret",
             "secret_used device r1 field second_secret");
+  }
+
+  @Test
+  void theReasonForADropIsNotTakenForASecret() {
+    String problem = "wrong key: the lengths in a body do not add up";
+    symptoms.dropped("r1", InetAddress.ofLiteral("192.0.2.1"), "tacacs", problem);
+
+    String details = records.getFirst().split(" details ", -1)[1];
+    assertThat(CommandSecrets.mask("details", details, () -> Shipped.named("ios").grammar()))
+        .containsIgnoringCase(problem);
   }
 
   @Test
