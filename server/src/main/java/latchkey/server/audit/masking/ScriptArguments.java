@@ -23,6 +23,10 @@ final class ScriptArguments {
   /** With one slash it is a command of SR OS or RouterOS. */
   private static final FixedPattern PATH = FixedPattern.of("/[^/]+/.+");
 
+  /** Of the one-letter options, only the usual one for a password is taken to have a value. */
+  private static final FixedPattern OPTION_WITH_A_VALUE =
+      FixedPattern.of("(?:-[pP]|--[\\w-]+=|/\\w+:).+");
+
   private static final Set<String> RUNNING_ANOTHER = setOf("sh bash dash zsh sudo");
 
   /** Their arguments are the names of things, and no secret by its place alone. */
@@ -47,9 +51,23 @@ final class ScriptArguments {
           && !command.startsALine(at)
           && !command.isHidden(at)
           && !command.hidden().get(command.words().get(at).start())
-          && !command.word(at).contains(MaskedCommand.MASK)
-          && PasswordShape.fits(command.asTyped(at))) {
-        command.hide(at);
+          && !command.word(at).contains(MaskedCommand.MASK)) {
+        hideIfSpeltSo(command, at);
+      }
+    }
+  }
+
+  private static void hideIfSpeltSo(MaskedCommand command, int at) {
+    String typed = command.asTyped(at);
+    if (PasswordShape.fits(typed)) {
+      command.hide(at);
+    } else if (OPTION_WITH_A_VALUE.matches(typed)) {
+      int valueAt =
+          typed.startsWith("--")
+              ? typed.indexOf('=') + 1
+              : typed.startsWith("/") ? typed.indexOf(':') + 1 : 2;
+      if (PasswordShape.fits(typed.substring(valueAt))) {
+        command.hideFrom(at, valueAt);
       }
     }
   }
