@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """Shows whether any process keeps something for each command, user or device that it has seen.
 
-    faults/soak-every-heap-ends-level.py [--minutes 30]
+    faults/soak-every-heap-ends-level.py [--minutes 30] [--remove]
 
-Each second brings new jobs, new devices, a new role and a new grant, and the oldest ones leave. So
-the estate keeps its size, while no name, address or command comes twice. Lifetimes are short, so
-that marks and logins are dropped within the run. Every answer is checked.
+Each second brings jobs and devices that have never asked before, under a new role and a new grant.
+No command comes twice. Lifetimes are short, so that logins are dropped within the run. Every answer
+is checked. The jobs and devices are all applied first. With --remove they are added and removed as
+the run goes, which shows what a removed name costs for good, and so fails.
 
 It prints each process's live heap as it goes, and then the classes that grew in the second half.
 It exits 1 if an answer was wrong, or if a heap grew by over 2 MB in that half.
@@ -15,7 +16,6 @@ import argparse
 import collections
 import contextlib
 import hashlib
-import itertools
 import os
 import random
 import re
@@ -66,15 +66,18 @@ class Wave:
             "secret": os.urandom(12).hex(),
         }
 
-    def records(self):
+    def estate(self):
+        jobs = [
+            {"name": name, "kind": "job", "groups": [self.name], "keys": [stored(key)]}
+            for name, key in self.keys.items()
+        ]
+        return {"principals": jobs, "devices": self.devices}
+
+    def records(self, with_estate):
         rules = [{"deny": "reload .*"}, {"deny": f"clear {self.name} .*"}, {"permit": ".*"}]
         mine = [self.name]
         return {
-            "principals": [
-                {"name": name, "kind": "job", "groups": mine, "keys": [stored(key)]}
-                for name, key in self.keys.items()
-            ],
-            "devices": self.devices,
+            **(self.estate() if with_estate else {}),
             "roles": [{"name": self.name, "privilege": 15, "rules": rules}],
             "grants": [
                 {
@@ -86,17 +89,23 @@ class Wave:
             ],
         }
 
-    def names(self):
-        return {kind: [r["name"] for r in records] for kind, records in self.records().items()}
+    def names(self, with_estate):
+        return {
+            kind: [r["name"] for r in records]
+            for kind, records in self.records(with_estate).items()
+        }
 
     def work(self, apis):
         credentials = {
             name: apis[0].ask("/v1/sign-ins", {"key": key})[1].get("credential")
             for name, key in self.keys.items()
         }
-        for n in range(SHELLS):
+        with ThreadPoolExecutor(3) as pool:
+            list(pool.map(lambda region: self.work_in(region, apis, credentials), range(3)))
+
+    def work_in(self, region, apis, credentials):
+        for n in range(region, SHELLS, 3):
             job, device = random.choice(list(credentials)), self.devices[n % DEVICES]
-            region = [r["name"] for r in self.lab.regions].index(device["region"])
             status, minted = apis[region].ask(
                 "/v1/tokens", {"device": device["name"]}, credentials[job]
             )
@@ -153,24 +162,30 @@ def live_bytes(lab, process):
     )
 
 
-def soak(lab, minutes):
+def soak(lab, minutes, removes):
     processes = [
         p["id"] for r in lab.regions for p in (r["directory"], *r["stores"], *r["servers"])
     ]
-    apis, waves, heaps = [Api(lab, lab.server(r)) for r in range(3)], collections.deque(), []
+    apis, waves, heaps = [], collections.deque(), []
+    coming = [Wave(lab, number) for number in range(int(minutes * 60) + 60)]
+    for at in range(0, 0 if removes else len(coming), 200):
+        parts = [wave.estate() for wave in coming[at : at + 200]]
+        estate = {kind: [record for part in parts for record in part[kind]] for kind in parts[0]}
+        bb.need("the estate", change(lab, **estate)[0], 200)
     print("minute", *processes)
     began = time.monotonic()
-    for number in itertools.count():
-        waves.append(Wave(lab, number))
-        leaving = waves.popleft().names() if len(waves) > WAVES_KEPT else {}
-        status, reply = change(lab, lab.server(number % 3), **waves[-1].records(), remove=leaving)
+    for number, wave in enumerate(coming):
+        waves.append(wave)
+        leaving = waves.popleft().names(removes) if len(waves) > WAVES_KEPT else {}
+        status, reply = change(lab, lab.server(number % 3), **wave.records(removes), remove=leaving)
         bb.need(f"a change: {reply}", status, 200)
         if len(waves) > 4:  # every server has had this one for 2 s
             try:
+                apis = apis or [Api(lab, lab.server(r)) for r in range(3)]
                 waves[-5].work(apis)
             except OSError as error:
                 tally[f"WRONG {error!r}"] += 1
-                apis = [Api(lab, lab.server(r)) for r in range(3)]
+                apis = []
         time.sleep(max(0.5, began + number + 1 - time.monotonic()))
         if (minute := (time.monotonic() - began) / 60) >= minutes * (len(heaps) + 1) / 10:
             with ThreadPoolExecutor(2) as pool:
@@ -186,7 +201,7 @@ def soak(lab, minutes):
                 break
     print(f"{number + 1} changes, {(number + 1) * JOBS} jobs, {(number + 1) * DEVICES} devices")
     for process, half, end in zip(processes, heaps[4], heaps[9]):
-        grown = [(name, size // 1000) for name, size in (end - half).most_common(8)]
+        grown = [(name, size // 1000) for name, size in (end - half).most_common(12)]
         print(process, "grew, in KB:", grown)
         bb.expect(f"{process} is level", end.total() - half.total() <= LEVEL_MB * 1e6, True)
     bb.expect("wrong answers", [what for what in tally if what.startswith("WRONG")], [])
@@ -195,7 +210,8 @@ def soak(lab, minutes):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--minutes", type=float, default=30)
-    length = parser.parse_args().minutes
+    parser.add_argument("--remove", action="store_true")
+    options = parser.parse_args()
     with bb.Lab("--servers", 1, *(f"--set={k}={v}" for k, v in SETTINGS.items())) as running:
-        soak(running, length)
+        soak(running, options.minutes, options.remove)
     bb.finish()
