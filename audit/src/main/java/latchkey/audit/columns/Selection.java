@@ -1,0 +1,133 @@
+package latchkey.audit.columns;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import latchkey.audit.DamagedException;
+import latchkey.audit.Key;
+import latchkey.audit.Ranges;
+import latchkey.audit.Sifter;
+
+/** Some rows of a page, which can be narrowed down, and printed as the lines that they were. */
+public final class Selection {
+  /** Takes whole lines. The array is used again. */
+  public interface Printer {
+    void print(byte[] lines, int offset, int length) throws IOException;
+  }
+
+  private static final int PRINTED_AT_ONCE = 32 << 10;
+
+  private final List<BlockRows> blocks;
+
+  Selection(List<Block> blocks) {
+    this.blocks = blocks.stream().map(BlockRows::new).toList();
+  }
+
+  public void keep(Key key) throws IOException {
+    for (BlockRows block : left()) {
+      block.keep(key);
+    }
+  }
+
+  /** Keeps all the rows whose lines would pass. */
+  public void keep(Sifter sifter) throws IOException {
+    for (BlockRows block : left()) {
+      block.keep(sifter);
+    }
+  }
+
+  public void keepOnly(Ranges wanted) throws IOException {
+    for (BlockRows block : left()) {
+      block.keepOnly(wanted);
+    }
+  }
+
+  public void keepPeriod(long sinceMs, long untilMs) throws IOException {
+    for (BlockRows block : left()) {
+      block.keepPeriod(sinceMs, untilMs);
+    }
+  }
+
+  /** Keeps about so many of the oldest. If it drops any, it gives the time from which it does. */
+  public OptionalLong keepOldest(int count) throws IOException {
+    if (count() <= count) {
+      return OptionalLong.empty();
+    }
+    var times = LongStream.builder();
+    for (BlockRows block : left()) {
+      long[] all = block.block.times();
+      block.rows.stream().forEach(row -> times.add(all[row]));
+    }
+    long endMs = times.build().sorted().toArray()[count] + 1;
+    keepPeriod(Long.MIN_VALUE, endMs);
+    return OptionalLong.of(endMs);
+  }
+
+  public byte[] lines() throws IOException {
+    return firstLines(Integer.MAX_VALUE);
+  }
+
+  /** The first of them that take about so many bytes. */
+  public byte[] firstLines(int mostBytes) throws IOException {
+    var lines = new ByteArrayOutputStream();
+    print(lines::write, mostBytes);
+    return lines.toByteArray();
+  }
+
+  /** In their first order. It stops soon after so many bytes. */
+  public void print(Printer printer, int mostBytes) throws IOException {
+    List<BlockRows> left = left();
+    var cursors = new Cursor[left.size()];
+    var out = new Bytes();
+    long printed = 0;
+    try {
+      for (byte turn : turnsOf(left)) {
+        if (turn < 0) {
+          continue;
+        }
+        if (cursors[turn] == null) {
+          cursors[turn] = new Cursor(left.get(turn).block, left.get(turn).rows);
+        }
+        cursors[turn].printNext(out);
+        if (printed + out.length >= mostBytes) {
+          break;
+        }
+        if (out.length >= PRINTED_AT_ONCE) {
+          printer.print(out.array, 0, out.length);
+          printed += out.length;
+          out.length = 0;
+        }
+      }
+    } catch (IndexOutOfBoundsException _) {
+      throw new DamagedException("a page's columns do not fit together");
+    }
+    printer.print(out.array, 0, out.length);
+  }
+
+  /** For each place in the page, the index of the block whose row is to be printed there, or -1. */
+  private static byte[] turnsOf(List<BlockRows> left) throws IOException {
+    int end = 0;
+    for (BlockRows block : left) {
+      end = Math.max(end, (int) block.block.places()[block.rows.length() - 1] + 1);
+    }
+    var turns = new byte[end];
+    Arrays.fill(turns, (byte) -1);
+    for (int i = 0; i < left.size(); i++) {
+      long[] places = left.get(i).block.places();
+      byte turn = (byte) i;
+      left.get(i).rows.stream().forEach(row -> turns[(int) places[row]] = turn);
+    }
+    return turns;
+  }
+
+  private int count() {
+    return blocks.stream().mapToInt(it -> it.rows.cardinality()).sum();
+  }
+
+  private List<BlockRows> left() {
+    return blocks.stream().filter(it -> !it.rows.isEmpty()).toList();
+  }
+}
