@@ -75,7 +75,7 @@ final class Bytes {
   }
 
   static int hash(byte[] text, int from, int to) {
-    long hash = to - from;
+    long hash = (long) to - from;
     int at = from;
     for (; at + Long.BYTES <= to; at += Long.BYTES) {
       hash = Long.rotateLeft((hash ^ word(text, at)) * MIX, 29);
