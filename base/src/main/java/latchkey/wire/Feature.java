@@ -220,7 +220,9 @@ public enum Feature {
   /** An engineer can sign in by SSH key inside a cut, and two can extend that past the ceiling. */
   EMERGENCY_ACCESS(7),
 
-  /** A server polls only the shard that takes its audit records, and seldom the others. */
+  /** Closed audit files are stored by column. */
+  AUDIT_COLUMNS(7),
+/** A server polls only the shard that takes its audit records, and seldom the others. */
   AUDIT_HOLDERS(7);
 
   private final int level;

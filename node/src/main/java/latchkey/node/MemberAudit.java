@@ -166,7 +166,7 @@ final class MemberAudit {
   private class Keeping implements Retention {
     @Override
     public boolean packs() {
-      return Feature.AUDIT_HOLDERS.isOnAt(node.around.level().get());
+      return Feature.AUDIT_COLUMNS.isOnAt(node.around.level().get());
     }
 
     @Override

@@ -197,7 +197,7 @@ final class ServerAudit implements Trail, Retention {
 
   @Override
   public boolean packs() {
-    return Feature.AUDIT_HOLDERS.isOnAt(lane.level().getAsInt());
+    return Feature.AUDIT_COLUMNS.isOnAt(lane.level().getAsInt());
   }
 
   @Override
