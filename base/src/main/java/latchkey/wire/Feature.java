@@ -222,7 +222,7 @@ public enum Feature {
 
   /** Closed audit files are stored by column. */
   AUDIT_COLUMNS(7),
-/** A server polls only the shard that takes its audit records, and seldom the others. */
+  /** A server polls only the shard that takes its audit records, and seldom the others. */
   AUDIT_HOLDERS(7);
 
   private final int level;

@@ -101,7 +101,9 @@ public record AuditFiles(List<Path> files, JournalContents journals, List<Path> 
   /** It needs no index, and so also reads a file that is being copied, or has lost its end. */
   private void printColumns(Path file, OutputStream out) throws IOException {
     try (InputStream in = journals.open(file)) {
-      for (byte[] head; ColumnPage.starts(head = in.readNBytes(ColumnPage.HEAD_BYTES)); ) {
+      for (byte[] head = in.readNBytes(ColumnPage.HEAD_BYTES);
+          ColumnPage.starts(head);
+          head = in.readNBytes(ColumnPage.HEAD_BYTES)) {
         var page = new ByteArrayOutputStream(Page.BYTES);
         page.writeBytes(head);
         page.writeBytes(in.readNBytes(ColumnPage.of(head).length() - head.length));
