@@ -68,7 +68,8 @@ final class Frames {
 
   /** The same for a {@link ColumnPage}, which is of use only whole. */
   static Content salvageColumns(ByteBuffer input) {
-    byte[] rest = Arrays.copyOfRange(input.array(), input.position(), input.limit());
+    var rest = new byte[input.remaining()];
+    input.get(input.position(), rest);
     try {
       if (rest.length >= ColumnPage.HEAD_BYTES && ColumnPage.starts(rest)) {
         ColumnPage page = ColumnPage.of(rest);
