@@ -50,6 +50,44 @@ paths:
           description: Send the proof to /v1/sign-ins.
           content: {application/json: {schema: {$ref: "#/components/schemas/SsoProofReply"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/emergency/challenges:
+    post:
+      operationId: drawChallenge
+      summary: Begin an emergency sign-in, in a region that is cut off.
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ChallengeRequest"}}}
+      responses:
+        "200":
+          description: Sign the challenge, and send it back to the same server within a minute.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ChallengeReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/emergency/sign-ins:
+    post:
+      operationId: signInByKey
+      summary: Sign in by SSH key. A server takes each of its challenges once.
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SignatureRequest"}}}
+      responses:
+        "200":
+          description: It has only emergency grants, on this region's devices, until the heal.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignInReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/emergency/extensions:
+    post:
+      operationId: extend
+      summary: Ask to keep emergency grants working past the ceiling. It takes two engineers with the right extend.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ExtensionRequest"}}}
+      responses:
+        "200":
+          description: The region's store has the request. A retry with the same id extends nothing further.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ExtensionReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/invitations:
     post:
       operationId: invite
@@ -600,6 +638,41 @@ components:
         key: {type: string}
         proof: {type: string}
         place: {type: string, description: "Any text, with a key. The logout of one such sign-in ends all that the key has made for that place so far."}
+    ChallengeRequest:
+      type: object
+      required: [user]
+      properties:
+        user: {type: string}
+    ChallengeReply:
+      type: object
+      required: [challenge, namespace, region]
+      properties:
+        challenge: {type: string, description: "Sign exactly this, with no line end."}
+        namespace: {type: string, enum: [latchkey-emergency], description: For ssh-keygen's -n.}
+        region: {type: string}
+    SignatureRequest:
+      type: object
+      required: [user, challenge, signature]
+      properties:
+        user: {type: string}
+        challenge: {type: string}
+        signature: {type: string, description: What ssh-keygen -Y sign prints.}
+        password: {type: string, description: Not needed if a hardware key has verified its user.}
+    ExtensionRequest:
+      type: object
+      required: [request_id, duration, reason]
+      properties:
+        request_id: {type: string}
+        duration: {type: string, description: "Like 2h, and up to 24h. The shorter of the two people's counts."}
+        reason: {type: string}
+    ExtensionReply:
+      type: object
+      required: [state, region, people, until]
+      properties:
+        state: {type: string, enum: [waiting, extended]}
+        region: {type: string}
+        people: {type: array, items: {type: string}}
+        until: {type: string, format: date-time, description: "When the request lapses, or else when the extension ends."}
     SsoAttemptRequest:
       type: object
       required: [redirect_uri]

@@ -63,6 +63,7 @@ NEEDS = {
     "PlatformsIT": Need(8, 60),
     "RightsAndReadsIT": Need(8, 65),
     "AuditIT": Need(8, 55),
+    "EmergencyIT": Need(8, 150),
     "LocalLockIT": Need(8, 70),
     "ChangeWindowsIT": Need(8, 80),
     "PowerLossIT": Need(8, 55),

@@ -28,11 +28,20 @@ final class ClusterOptions {
   @Option(
       names = "--region",
       paramLabel = "NAME",
-      description = "With --lab: use only this region's servers.")
+      description = "With --lab, or in an emergency: use only this region's servers.")
   private @Nullable String labRegion;
 
   Optional<LabFile> lab() {
     return Optional.ofNullable(labDir).map(dir -> LabFile.read(LabFile.in(dir)));
+  }
+
+  @Nullable String region() {
+    return labRegion;
+  }
+
+  /** The servers say which region each is of, so {@code --region} needs no lab. */
+  Connection connectForAnEmergency() throws IOException {
+    return labDir == null ? where.connect(null) : connect();
   }
 
   /** See {@link ServerOptions#asVariables}. */

@@ -63,6 +63,7 @@ final class Commands {
     all.put("enrol", () -> new EnrolCommand());
     all.put("login", () -> new LoginCommand());
     all.put("logout", () -> new LogoutCommand());
+    all.put("extend", () -> new ExtendCommand());
     all.put("token", () -> new TokenCommand());
     all.put("ssh", () -> new SshCommand());
     all.put("scp", () -> new ScpCommand());

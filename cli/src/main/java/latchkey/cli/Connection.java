@@ -122,11 +122,31 @@ final class Connection implements AutoCloseable {
   /** Signs in, and keeps the sign-in and these servers for later commands. */
   SignInReply logIn(SignInRequest request) throws IOException {
     SignInReply signIn = await(client.signIn(request));
-    SavedSignIn.of(servers, ca, signIn, request.key() != null).save();
+    SavedSignIn.of(servers, ca, signIn, request.key() != null, null).save();
     if (request.key() != null) {
       new JobSignIns(request.key()).loggedIn(signIn);
     }
     return signIn;
+  }
+
+  void keep(SignInReply signIn, CutOffRegion region) throws IOException {
+    SavedSignIn.of(servers, ca, signIn, false, region.name()).save();
+  }
+
+  CutOffRegion cutOffRegion(@Nullable String wanted) {
+    return CutOffRegion.among(servers, transport, wanted);
+  }
+
+  /** Whether the region of this emergency sign-in says that its cut is over. */
+  boolean hasHealedSince(SignInReply signIn) {
+    return client
+        .whoami(signIn.credential())
+        .handle(
+            (_, failure) ->
+                failure != null
+                    && Client.unwrap(failure) instanceof ProblemException told
+                    && told.problem().code().equals(Refusal.NOT_CUT.code()))
+        .join();
   }
 
   static <T> T await(CompletableFuture<T> reply) {

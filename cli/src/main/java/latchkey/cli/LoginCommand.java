@@ -32,16 +32,46 @@ final class LoginCommand implements Callable<Integer> {
   @ArgGroup(exclusive = false)
   private @Nullable BrowserSignOn sso;
 
+  @ArgGroup(exclusive = false)
+  private @Nullable KeySignIn byKey;
+
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
   @Mixin private final Output output = new Output();
 
   @Override
   public Integer call() throws IOException {
+    if (byKey != null) {
+      return inAnEmergency(byKey);
+    }
     try (Connection connection = cluster.connect()) {
       SignInReply signIn = connection.logIn(request(connection.client()));
       output.report(
           new Report(signIn.id(), signIn.expiresAt()),
           "Signed in until " + signIn.expiresAt() + " (" + signIn.id() + ").");
+    }
+    return 0;
+  }
+
+  private int inAnEmergency(KeySignIn steps) throws IOException {
+    if (user == null || sso != null) {
+      throw new IllegalArgumentException("--emergency needs USER, and does not go with --sso");
+    }
+    String inTheLab =
+        cluster.lab().stream()
+            .flatMap(it -> it.engineers().stream())
+            .filter(it -> it.name().equals(user))
+            .map(LabFile.Engineer::password)
+            .findFirst()
+            .orElse(null);
+    try (Connection connection = cluster.connectForAnEmergency()) {
+      CutOffRegion region = connection.cutOffRegion(cluster.region());
+      SignInReply signIn = steps.at(region, user, inTheLab);
+      connection.keep(signIn, region);
+      output.report(
+          new Report(signIn.id(), signIn.expiresAt()),
+          "Signed in to %s for an emergency, until the heal or %s (%s)."
+              .formatted(region.name(), signIn.expiresAt(), signIn.id()));
+      region.noteOnTheOthers().ifPresent(output::warn);
     }
     return 0;
   }

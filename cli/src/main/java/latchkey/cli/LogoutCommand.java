@@ -47,6 +47,8 @@ final class LogoutCommand implements Callable<Integer> {
   private static final String NOT_TAKEN =
       "the cluster does not take this sign-in, so nothing was revoked. Its open logins go on unless an admin revokes ";
 
+  private static final String UNTIL_THE_HEAL =
+      "no logout can be saved in a cut. The emergency sign-in is deleted from disk, and its open shells end at the heal.";
   private static final String NEEDS_THE_KEY =
       "the job has also minted with its key, and those logins go on. Give that key by --key-file or LATCHKEY_KEY";
 
@@ -87,6 +89,9 @@ final class LogoutCommand implements Callable<Integer> {
     if (hasAHome && saved.isEmpty() && revoke) {
       saved = SavedSignIn.load(SavedSignIn.loggedOutFile());
     }
+    if (job == null && saved.map(SavedSignIn::region).isPresent()) {
+      return dropTheEmergencyOne(saved.get());
+    }
     Optional<ChangeReply> unnoted =
         job == null || canKeepSignIns() ? Optional.empty() : endTheUnnoted(job, saved);
     if (unnoted.filter(it -> it.outcome() != Outcome.SAVED).isPresent()) {
@@ -110,6 +115,19 @@ final class LogoutCommand implements Callable<Integer> {
       putTheSavedOneAway();
     }
     return report(reply);
+  }
+
+  /** No mark can be saved in a cut, and none is needed after it. */
+  private int dropTheEmergencyOne(SavedSignIn saved) throws IOException {
+    boolean isOver;
+    try (var connection = where.connectFor(saved)) {
+      isOver = connection.hasHealedSince(saved.signIn());
+    }
+    Files.delete(SavedSignIn.file());
+    return report(
+        isOver
+            ? new ChangeReply(Outcome.SAVED, null, null, null)
+            : new ChangeReply(Outcome.REFUSED, null, null, UNTIL_THE_HEAL));
   }
 
   private Connection connect(Optional<SavedSignIn> saved) throws IOException {

@@ -19,13 +19,20 @@ import tools.jackson.core.JacksonException;
  * What {@code latchkey login} leaves on disk, readable by its owner alone.
  *
  * @param job whether it was traded for a key. Earlier releases did not say
+ * @param region the one that an emergency sign-in is for, and null for any other
  */
 record SavedSignIn(
-    int version, List<URI> servers, String ca, SignInReply signIn, @Nullable Boolean job) {
+    int version,
+    List<URI> servers,
+    String ca,
+    SignInReply signIn,
+    @Nullable Boolean job,
+    @Nullable String region) {
   private static final int VERSION = 1;
 
-  static SavedSignIn of(List<URI> servers, Path ca, SignInReply signIn, boolean job) {
-    return new SavedSignIn(VERSION, servers, ca.toAbsolutePath().toString(), signIn, job);
+  static SavedSignIn of(
+      List<URI> servers, Path ca, SignInReply signIn, boolean job, @Nullable String region) {
+    return new SavedSignIn(VERSION, servers, ca.toAbsolutePath().toString(), signIn, job, region);
   }
 
   static Path file() {

@@ -6,6 +6,8 @@ import latchkey.consensus.Surroundings;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Standing;
+import latchkey.model.credentials.Emergency;
+import latchkey.model.credentials.SignIn;
 import latchkey.model.layout.Layout;
 import latchkey.runtime.Gate;
 import latchkey.runtime.Loop;
@@ -64,10 +66,11 @@ final class Ceiling {
 
   /**
    * Fails with {@link Refusal#NO_STORE} unless the region is within the ceiling, or soon will be.
+   * An emergency's server is of this region, and has judged that itself.
    */
-  CompletableFuture<Void> requireWithin() {
+  CompletableFuture<Void> requireWithinFor(SignIn signIn) {
     return confirmations
-        .await(() -> !isPassed(), HOLD_MS)
+        .await(() -> !isPassed() || signIn.isForAnEmergency(), HOLD_MS)
         .thenAccept(
             within -> {
               if (!within) {
@@ -96,6 +99,12 @@ final class Ceiling {
         ? state.confirmedAtMs() >= timeMs
         : toldInReign == replica.reign()
             && loop.monotonicMs() - confirmedAtMs <= replica.nowMs() - timeMs;
+  }
+
+  /** Whether the cut that this sign-in was for has ended, though another may have begun. */
+  boolean hasHealedSince(SignIn signIn) {
+    Emergency emergency = signIn.emergency();
+    return emergency != null && isConfirmedSince(emergency.atMs());
   }
 
   private boolean isPassed() {

@@ -41,6 +41,7 @@ import latchkey.store.tokens.Deposit;
 import latchkey.store.tokens.Redemption;
 import latchkey.store.tokens.Stranded;
 import latchkey.store.tokens.Unsettled;
+import latchkey.store.witness.Extension;
 import latchkey.store.witness.Noticed;
 import latchkey.store.witness.RegionReport;
 import latchkey.store.witness.Renewal;
@@ -203,6 +204,16 @@ public final class StoreClient {
   public CompletableFuture<TakenLocks> lockHere(SignIn by, String requestId, List<Target> targets) {
     return group.call(
         new StoreRequest.LockHere(by, requestId, targets), TakenLocks.class, POLL_TIMEOUT_MS);
+  }
+
+  /** Of a witness. */
+  public CompletableFuture<Extension> extend(Extension.Request request) {
+    return group.call(new StoreRequest.Extend(request), Extension.class, POLL_TIMEOUT_MS);
+  }
+
+  /** Of a witness. */
+  public CompletableFuture<Extension> extension(long timeoutMs) {
+    return group.call(new StoreRequest.ReadExtension(), Extension.class, timeoutMs);
   }
 
   /** Of a witness. */

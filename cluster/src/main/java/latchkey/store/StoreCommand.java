@@ -27,6 +27,7 @@ import latchkey.store.tokens.Issued;
 import latchkey.store.tokens.Redemption;
 import latchkey.store.tokens.StandIn;
 import latchkey.store.tokens.Unsettled;
+import latchkey.store.witness.Extension;
 import latchkey.store.witness.PromiseKeeper;
 import latchkey.wire.Bytes;
 import latchkey.wire.Codec;
@@ -164,7 +165,8 @@ public sealed interface StoreCommand {
     }
 
     public Occasion occasion(long nowMs) {
-      return new Occasion(nowMs, sender.map(Sender::remoteAddress).orElse(""));
+      return new Occasion(
+          nowMs, sender.map(Sender::remoteAddress).orElse(""), line.isForAnEmergency());
     }
   }
 
@@ -389,4 +391,8 @@ public sealed interface StoreCommand {
    */
   @Since(6)
   record InspectPort(Line port, String device) implements FromServer {}
+
+  /** Gives the {@link Extension} that this leaves. */
+  @Since(7)
+  record Extend(Extension.Request request) implements StoreCommand {}
 }

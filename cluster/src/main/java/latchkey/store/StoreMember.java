@@ -33,6 +33,7 @@ import latchkey.model.layout.Growth;
 import latchkey.model.layout.Layout;
 import latchkey.model.marks.LocalLock;
 import latchkey.model.marks.LocalLocks;
+import latchkey.model.marks.Minted;
 import latchkey.model.platforms.Line;
 import latchkey.runtime.Gate;
 import latchkey.runtime.HealthLog;
@@ -200,7 +201,11 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
           shard.isWitness() && server;
       case StoreRequest.Report _ ->
           shard.isWitness() && (server || around.layout().members(shard).contains(caller.id()));
-      case StoreRequest.CountGuess _, StoreRequest.Tell _, StoreRequest.LockHere _ ->
+      case StoreRequest.CountGuess _,
+          StoreRequest.Tell _,
+          StoreRequest.LockHere _,
+          StoreRequest.Extend _,
+          StoreRequest.ReadExtension _ ->
           ownWitness && server;
       case StoreRequest.PassLocks _ ->
           shard.isWitness()
@@ -270,6 +275,9 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       }
       case StoreRequest.Report() -> replica.barrier().thenApply(_ -> witness().report(caller));
       case StoreRequest.ListPollers() -> completedFuture(witness().pollers.known());
+      case StoreRequest.Extend(var asked) -> replica.submit(new StoreCommand.Extend(asked));
+      case StoreRequest.ReadExtension() ->
+          replica.barrier().thenApply(_ -> state.extension.after(state.confirmedAtMs()));
       case StoreRequest.LockHere lock -> lockDesk().take(lock);
       case StoreRequest.PassLocks passed ->
           atIndex(passed.markIndex(), () -> lockDesk().take(passed));
@@ -325,7 +333,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       case StoreCommand.Mint mint ->
           mintGate
               .admit(caller, mint)
-              .thenCompose(_ -> ceiling.requireWithin())
+              .thenCompose(_ -> ceiling.requireWithinFor(mint.signIn()))
               .thenCompose(_ -> atIndex(markIndex, () -> submitOnceInherited(mint)));
       case StoreCommand.Inspect(Line line) ->
           atIndex(markIndex, () -> submitOnceInherited(command))
@@ -464,7 +472,9 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
         .thenCompose(
             caughtUp ->
                 caughtUp && ceiling.backs(redeem.standing())
-                    ? fence.before(redeem.line()).thenCompose(_ -> submitOnceInherited(redeem))
+                    ? fence
+                        .before(redeem.line())
+                        .thenCompose(_ -> submitOnceInherited(unlessHealed(redeem)))
                     : submitUnsure(redeem, caughtUp))
         .thenCompose(
             answer ->
@@ -474,6 +484,13 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
                         isNotFound(answer) && mayHaveForgottenAMove()
                             ? Redemption.unknownOrForgotten()
                             : answer));
+  }
+
+  private StoreCommand.Redeem unlessHealed(StoreCommand.Redeem redeem) {
+    Minted token = state.tokens.unspent(redeem.hash()).orElse(null);
+    return token != null && ceiling.hasHealedSince(token.signIn())
+        ? redeem.forbidden(Refusal.NOT_CUT)
+        : redeem;
   }
 
   /** Levels 2 and 3 end no token when they go on from disks that may be old. */

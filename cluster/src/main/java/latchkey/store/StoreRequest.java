@@ -23,6 +23,7 @@ import latchkey.store.logins.LoginQuery;
 import latchkey.store.moves.Parcel;
 import latchkey.store.tokens.Redemption;
 import latchkey.store.tokens.Stranded;
+import latchkey.store.witness.Extension;
 import latchkey.store.witness.Noticed;
 import latchkey.store.witness.Pollers;
 import latchkey.store.witness.RegionReport;
@@ -189,4 +190,12 @@ public sealed interface StoreRequest {
   /** Gives {@link Done}, once the sender answers no more for the step that began at this index. */
   @Since(6)
   record ReleaseStep(long markIndex) implements StoreRequest {}
+
+  /** Gives the {@link Extension} that this leaves. */
+  @Since(7)
+  record Extend(Extension.Request request) implements StoreRequest {}
+
+  /** Gives the {@link Extension} of the present cut. */
+  @Since(7)
+  record ReadExtension() implements StoreRequest {}
 }

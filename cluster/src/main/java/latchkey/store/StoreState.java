@@ -42,6 +42,7 @@ import latchkey.store.tokens.Issued;
 import latchkey.store.tokens.Redemption;
 import latchkey.store.tokens.Tokens;
 import latchkey.store.witness.Divergence;
+import latchkey.store.witness.KeptExtension;
 import latchkey.store.witness.Noticed;
 import latchkey.store.witness.PromiseKeeper;
 import latchkey.wire.Feature;
@@ -56,6 +57,7 @@ public final class StoreState implements StateMachine<StoreCommand> {
   public final Mirror mirror = new Mirror();
   public final Tokens tokens;
   public final Deposits deposits = new Deposits();
+  public final KeptExtension extension = new KeptExtension();
   public final Outages outages = new Outages();
   private final KeptLocks localLocks;
   private final PromiseKeeper promises = new PromiseKeeper();
@@ -230,6 +232,8 @@ public final class StoreState implements StateMachine<StoreCommand> {
           lines.apply(command, tokens.newestMint(), nowMs);
       case StoreCommand.TakeLocks(List<LocalLock> locks) -> done(() -> localLocks.take(locks));
       case StoreCommand.HoldLocks(List<LocalLock> listed) -> done(() -> localLocks.hold(listed));
+      case StoreCommand.Extend(var request) ->
+          extension.take(request, confirmedAtMs, knowledge(), nowMs);
       case StoreCommand.BeginRun() -> promises.begin(nowMs);
       case StoreCommand.KeepPromise keep -> done(() -> promises.keep(keep, level()));
       case StoreCommand.Accept(Page page) -> done(() -> accept(page));
@@ -446,7 +450,8 @@ public final class StoreState implements StateMachine<StoreCommand> {
         mirror.freezeOutlook().onlyWith(Feature.MARKS_AHEAD),
         FrozenPart.ofLongs(wholeAtMs).onlyWith(Feature.NOTICES_EVERYWHERE),
         FrozenPart.ofLongs(closedAtMs).onlyWith(Feature.FINAL_ENDINGS),
-        FrozenPart.ofLongs(fencedAt, fencedAbroadAt, owedIndex).onlyWith(Feature.LOGIN_NAMES));
+        FrozenPart.ofLongs(fencedAt, fencedAbroadAt, owedIndex).onlyWith(Feature.LOGIN_NAMES),
+        extension.freeze());
   }
 
   @Override
@@ -473,6 +478,7 @@ public final class StoreState implements StateMachine<StoreCommand> {
     fencedAt = Feature.LOGIN_NAMES.isOnAt(version - 1) ? in.readLong() : 0;
     fencedAbroadAt = Feature.LOGIN_NAMES.isOnAt(version - 1) ? in.readLong() : 0;
     owedIndex = Feature.LOGIN_NAMES.isOnAt(version - 1) ? in.readLong() : 0;
+    extension.restore(in, version - 1);
     migrateIfDue();
   }
 

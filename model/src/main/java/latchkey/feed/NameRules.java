@@ -39,8 +39,10 @@ public final class NameRules {
 
   /** The name under which only the tokens of this one's sign-in work on its device. */
   public LoginName signInName(Minted token) {
-    return LoginName.ofSignIn(
-        token.signIn(), token.device(), retirements.salt().on(signInNameIndex(token)));
+    LoginName name =
+        LoginName.ofSignIn(
+            token.signIn(), token.device(), retirements.salt().on(signInNameIndex(token)));
+    return token.signIn().isForAnEmergency() ? name.forAnEmergency() : name;
   }
 
   /**
@@ -61,6 +63,9 @@ public final class NameRules {
   /** The name that a mint offers on such a device, unless its shard knows better. */
   public LoginName offered(Minted token, Platform platform) {
     String principal = token.signIn().principal();
+    if (token.signIn().isForAnEmergency()) {
+      return platform.takesOnlyItsOwnAccounts() ? new LoginName(principal, 0) : signInName(token);
+    }
     boolean hasAnUpstream = hasAnUpstream(token.device());
     if (platform.lineKind() != LineKind.SHARED && !hasAnUpstream) {
       boolean inTwoRegions = platform.lineKind() == LineKind.OWN_PORT && hasCrossed(token.device());
@@ -128,6 +133,9 @@ public final class NameRules {
     LoginName name = line.loginName();
     if (name.isNumbered() || (name.isPlain() && hasAnUpstream(line.device()))) {
       return false;
+    }
+    if (token.signIn().isForAnEmergency() || line.isForAnEmergency()) {
+      return name.equals(signInName(token)) || (name.isPlain() && getsAllAtItsLogin(line));
     }
     return switch (line.kind()) {
       case SHARED -> isCurrent(name, token);
@@ -403,6 +411,17 @@ public final class NameRules {
     Device record =
         view.estate().upstreams().isEmpty() ? null : view.estate().devices().get(device);
     return record != null && record.hasAnUpstream();
+  }
+
+  /**
+   * Elsewhere only the name says which grants count. But a stock {@code sshd} knows no name with a
+   * tag.
+   */
+  private boolean getsAllAtItsLogin(Line line) {
+    Device device = view.estate().devices().get(line.device());
+    return line.isOverRadius()
+        && device != null
+        && (!device.platform().mayAskAboutCommands() || device.platform().checksAreAdvice());
   }
 
   private boolean mayAskAboutCommands(Line line) {

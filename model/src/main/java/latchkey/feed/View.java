@@ -267,7 +267,11 @@ public record View(
 
   /** The same as {@link #against} for a token that no mark hits. */
   public @Nullable Refusal lackOfRole(Minted token, Occasion occasion) {
-    int privilege = privilege(token.signIn().principal(), token.device(), occasion);
+    int privilege =
+        privilege(
+            token.signIn().principal(),
+            token.device(),
+            occasion.inAnEmergency(token.signIn().isForAnEmergency()));
     return privilege == Policy.NO_ROLE ? Refusal.NO_ROLE : null;
   }
 

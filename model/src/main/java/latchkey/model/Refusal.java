@@ -44,7 +44,17 @@ public enum Refusal {
   @Since(value = 7, standIn = "NO_LEASE")
   UPGRADE_DUE(
       503,
-      "This cluster has the data of an older release, and serves nothing until an admin has run: latchkey upgrade");
+      "This cluster has the data of an older release, and serves nothing until an admin has run: latchkey upgrade"),
+
+  @Since(value = 7, standIn = "NO_ROLE")
+  NOT_CUT(
+      401,
+      "Emergency access works only in a region that is cut off, and ends at the heal. Sign in as usual: latchkey login USER"),
+
+  @Since(value = 7, standIn = "NO_ROLE")
+  OTHER_REGION(
+      403,
+      "An emergency sign-in works only in the region that gave it, for that region's devices.");
 
   private final int httpStatus;
   private final String message;

@@ -530,6 +530,7 @@ public final class Broker {
       // The servers of a crowd give their CPU away on purpose.
       spreading.heardOfOthers(renewal.othersAreWell() && !core.oneOfACrowd);
       health.renewed();
+      core.emergency.leaseRenewed();
       saver.progressed();
       servers.renewed();
       opening.renewed();

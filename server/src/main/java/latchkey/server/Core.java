@@ -32,6 +32,7 @@ import latchkey.model.marks.LocalLocks;
 import latchkey.runtime.Gate;
 import latchkey.runtime.Loop;
 import latchkey.server.decide.DistantLocks;
+import latchkey.server.lease.EmergencyLease;
 import latchkey.server.lease.Foresight;
 import latchkey.server.lease.Lease;
 import latchkey.server.login.Depositors;
@@ -58,6 +59,7 @@ public final class Core {
   public final Audit audit;
   public final Mirror mirror;
   public final Lease lease;
+  public final EmergencyLease emergency;
   public final Foresight foresight;
   private final AtomicReference<LocalLocks> localLocks;
   public final DirectoryClient directory;
@@ -106,6 +108,7 @@ public final class Core {
     userNames = new UserNames(this);
     distantLocks = new DistantLocks(this);
     depositors = new Depositors(this);
+    emergency = new EmergencyLease(this);
     witness = shard(around.layout().witnessOf(around.self().region()));
   }
 
@@ -120,6 +123,7 @@ public final class Core {
     keyring = other.keyring;
     mirror = other.mirror;
     lease = other.lease;
+    emergency = other.emergency;
     foresight = other.foresight;
     localLocks = other.localLocks;
     progress = other.progress;

@@ -100,9 +100,12 @@ record Kind(String name, String right, List<Step> before, Step step, List<Step> 
     return all;
   }
 
-  /** Those that it has no use for. */
+  /** Those that it has no use for, and that a job can have. */
   Stream<String> otherRights() {
-    return Stream.of(AdminRight.values()).map(AdminRight::word).filter(it -> !it.equals(right));
+    return Stream.of(AdminRight.values())
+        .filter(it -> it != AdminRight.EXTEND)
+        .map(AdminRight::word)
+        .filter(it -> !it.equals(right));
   }
 
   private static Kind undoable(

@@ -12,7 +12,7 @@ import latchkey.wire.Since;
  *
  * @param refusal empty if they may
  * @param markIndex the marks up to this index were taken into account
- * @param liveForMs until its last login expires
+ * @param liveForMs how long a server may keep the yes: at most until its last login expires
  * @param offered it has no login, but a stand-in has lately offered its name
  * @param known the marks up to this index were too, by their notices; or 0
  * @param login the token of a live login, whose revocation would end the line
@@ -36,6 +36,11 @@ public record LineSummary(
 
   public LineSummary knowing(long index) {
     return new LineSummary(refusal, markIndex, liveForMs, offered, index, login, counted, from);
+  }
+
+  /** For a reason that no other answer can lift. */
+  public LineSummary refused(Refusal why) {
+    return new LineSummary(Optional.of(why), markIndex, 0).knowing(known);
   }
 
   /** Whether it has a live login, and is barred only since another record may have its port. */

@@ -75,12 +75,13 @@ public class NamedLines implements Lines, Lines.Freight {
         && HandedOverLines.by(by, its, nowMs).mayHaveATokensShell(line, lossFor(line.device()))) {
       verdict = new Judge.Verdict(Refusal.BARRED, 0);
     }
+    // No server may keep an emergency's yes, since the heal ends it and is no mark.
     return new LineSummary(
         Optional.ofNullable(verdict.refusal()),
         mirror.index(),
-        Math.max(0, verdict.untilMs() - nowMs),
+        line.isForAnEmergency() ? 0 : Math.max(0, verdict.untilMs() - nowMs),
         verdict.refusal() == Refusal.NO_LOGIN
-            && line.standIn() >= 0
+            && (line.standIn() >= 0 || line.isForAnEmergency())
             && new StandInOffers(book, nowMs).has(line),
         0,
         verdict.login(),
@@ -122,7 +123,10 @@ public class NamedLines implements Lines, Lines.Freight {
   public long nameFor(Minted token, long nowMs) {
     Device device = home.require(token.device());
     home.enforcedLocks().checkClear(token.signIn().principal(), token.device());
-    return offers().nameFor(token, device, nowMs, upkeep.tokenLifetimeMs()).number();
+    LoginName name = offers().nameFor(token, device, nowMs, upkeep.tokenLifetimeMs());
+    return token.signIn().isForAnEmergency()
+        ? new StandInOffers(book, nowMs).noted(name, token, device).number()
+        : name.number();
   }
 
   @Override

@@ -38,6 +38,9 @@ public record Offers(EntryTable table, View view) {
       return new LoginName(principal, 0);
     }
     LoginName name = view.names().offered(token, platform);
+    if (token.signIn().isForAnEmergency()) {
+      return name;
+    }
     if (name.isOfASignIn()
         && platform.equals(Platform.NXOS)
         && !fits(name, token.device(), nowMs, count)) {

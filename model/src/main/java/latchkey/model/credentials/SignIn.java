@@ -8,11 +8,13 @@ import latchkey.model.marks.Subject;
 import latchkey.model.names.Salt;
 import latchkey.wire.MalformedException;
 import latchkey.wire.Since;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Proof that a principal signed in.
  *
- * @param keySerial the job key that it was traded for, or 0 for an engineer
+ * @param keySerial the job key that it was traded for, or 0 for an engineer, or its {@link
+ *     Emergency}
  * @param epoch the directory index at which it was issued
  * @param salt the {@link Salt} at that index, or 0. It is checked at each use, and a login forgets
  *     it
@@ -82,8 +84,30 @@ public record SignIn(
     return (serial & TOP_BYTE) == OF_A_PLACE ? serial & ~RANDOM_BITS : 0;
   }
 
-  /** Empty unless this cluster signed exactly this text. Says nothing of expiry or marks. */
+  /** Null for an ordinary one. */
+  public @Nullable Emergency emergency() {
+    return Emergency.in(keySerial);
+  }
+
+  public boolean isForAnEmergency() {
+    return emergency() != null;
+  }
+
+  /** The id of the job's key that it was traded for, or null. */
+  public @Nullable String keyId() {
+    return keySerial == 0 || isForAnEmergency() ? null : Subject.key(principal, keySerial).id();
+  }
+
+  /**
+   * Empty unless this cluster signed exactly this text, for an ordinary sign-in. Says nothing of
+   * expiry or marks.
+   */
   public static Optional<SignIn> verify(String credential, Keyring keyring) {
+    return verifyEitherKind(credential, keyring).filter(it -> !it.isForAnEmergency());
+  }
+
+  /** The same for the few requests that an emergency sign-in may make too. */
+  public static Optional<SignIn> verifyEitherKind(String credential, Keyring keyring) {
     return keyring.verify(Keyring.Purpose.SIGN_IN, credential).map(FORM::decode);
   }
 

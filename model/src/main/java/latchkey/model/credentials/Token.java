@@ -12,7 +12,8 @@ import latchkey.model.layout.Layout;
 
 /**
  * The 25 characters that are typed as a password: a letter for the region, one character for the
- * shard, twenty random ones (100 bits) and three of checksum. Case does not matter.
+ * shard, twenty random ones (100 bits) and three of checksum. Case does not matter. An emergency's
+ * token has other letters for the regions.
  */
 public final class Token {
   public static final int LENGTH = 25;
@@ -23,6 +24,9 @@ public final class Token {
 
   private static final int BODY_LENGTH = 22;
 
+  /** What an emergency adds to the first letter. */
+  private static final int EMERGENCY = 4;
+
   private final String text;
 
   private Token(String text) {
@@ -30,16 +34,20 @@ public final class Token {
   }
 
   public static Token generate(Layout.Shard shard, RandomGenerator random) {
+    return generate(shard, false, random);
+  }
+
+  public static Token generate(Layout.Shard shard, boolean emergency, RandomGenerator random) {
     var bytes = new byte[BODY_LENGTH];
     random.nextBytes(bytes);
-    bytes[0] = (byte) shard.region();
+    bytes[0] = (byte) (shard.region() | (emergency ? EMERGENCY : 0));
     bytes[1] = (byte) shard.number();
     var body = new StringBuilder(LENGTH);
     for (byte value : bytes) {
       body.append(ALPHABET.charAt(value & 31));
     }
     String text = withChecksum(body.toString());
-    return isHexadecimal(text) ? generate(shard, random) : new Token(text);
+    return isHexadecimal(text) ? generate(shard, emergency, random) : new Token(text);
   }
 
   /**
@@ -62,7 +70,7 @@ public final class Token {
     String text = Names.fold(typed);
     boolean valid =
         text.chars().allMatch(c -> ALPHABET.indexOf(c) >= 0)
-            && ALPHABET.indexOf(text.charAt(0)) < Layout.REGIONS
+            && regionIn(text) < Layout.REGIONS
             && text.equals(withChecksum(text.substring(0, BODY_LENGTH)));
     return valid ? Optional.of(new Token(text)) : Optional.empty();
   }
@@ -74,7 +82,16 @@ public final class Token {
 
   /** The only shard that can hold this token. */
   public Layout.Shard shard() {
-    return new Layout.Shard(ALPHABET.indexOf(text.charAt(0)), ALPHABET.indexOf(text.charAt(1)));
+    return new Layout.Shard(regionIn(text), ALPHABET.indexOf(text.charAt(1)));
+  }
+
+  /** So a server knows it before any shard has answered. The hash covers it. */
+  public boolean isForAnEmergency() {
+    return (ALPHABET.indexOf(text.charAt(0)) & EMERGENCY) != 0;
+  }
+
+  private static int regionIn(String text) {
+    return ALPHABET.indexOf(text.charAt(0)) & ~EMERGENCY;
   }
 
   public Digest hash() {

@@ -143,6 +143,11 @@ public record LoginName(String principal, long number) {
     return new LoginName(principal, Tags.heldIn(number, region));
   }
 
+  /** This sign-in name, for an emergency sign-in. Only emergency grants count under it. */
+  public LoginName forAnEmergency() {
+    return new LoginName(principal, Tags.forAnEmergency(number));
+  }
+
   /** The place in the layout of the region that stands in under this name, or -1. */
   public int standIn() {
     return Tags.regionIn(number);

@@ -9,7 +9,8 @@ import latchkey.model.layout.Layout;
  *
  * <p>The last is a letter, so that no tag reads as one of the numbers that names had below feature
  * level 5. That letter also tells the kind, which leaves 39 bits of hash for a sign-in's tag and 37
- * for a standing one. A stand-in's tag is a sign-in's that also names a region, and keeps 34.
+ * for a standing one. A stand-in's tag is a sign-in's that also names a region, and keeps 34. An
+ * emergency's is like a stand-in's, with the one number that no region has.
  */
 public final class Tags {
   static final int LENGTH = 8;
@@ -27,6 +28,8 @@ public final class Tags {
   private static final int FIRST_STAND_IN_LETTER = Token.ALPHABET.indexOf('t');
   private static final int STAND_IN_LETTERS = 2;
   private static final long REGION_BITS = 3L << BITS_PER_CHARACTER;
+
+  private static final int EMERGENCY = 3;
 
   private Tags() {}
 
@@ -54,11 +57,22 @@ public final class Tags {
 
   /** The region that a stand-in's tag names, or -1. */
   public static int regionIn(long number) {
+    int region = regionBitsIn(number);
+    return region < Layout.REGIONS ? region : -1;
+  }
+
+  static long forAnEmergency(long ofASignIn) {
+    return heldIn(ofASignIn, EMERGENCY);
+  }
+
+  public static boolean isForAnEmergency(long number) {
+    return regionBitsIn(number) == EMERGENCY;
+  }
+
+  private static int regionBitsIn(long number) {
     long letter = (number & LAST) - FIRST_STAND_IN_LETTER;
     int region = (int) ((number & REGION_BITS) >> BITS_PER_CHARACTER);
-    return isTag(number) && 0 <= letter && letter < STAND_IN_LETTERS && region < Layout.REGIONS
-        ? region
-        : -1;
+    return isTag(number) && 0 <= letter && letter < STAND_IN_LETTERS ? region : -1;
   }
 
   static boolean isTag(long number) {
@@ -66,7 +80,7 @@ public final class Tags {
   }
 
   static boolean isOfASignIn(long number) {
-    return isTag(number) && ((number & LAST) < SIGN_IN_LETTERS || regionIn(number) >= 0);
+    return isTag(number) && ((number & LAST) < SIGN_IN_LETTERS || regionBitsIn(number) >= 0);
   }
 
   static String text(long tag) {

@@ -53,6 +53,11 @@ public record Line(
     return Tags.regionIn(number);
   }
 
+  /** See {@link LoginName#forAnEmergency}. */
+  public boolean isForAnEmergency() {
+    return Tags.isForAnEmergency(number);
+  }
+
   /** Whether a stand-in may keep a login on it, though its name names no region. */
   public boolean mayBeKeptAnywhere() {
     return kind == LineKind.UNASKED && standIn() < 0;

@@ -80,6 +80,11 @@ public record Platform(
     return lineKind != LineKind.UNASKED;
   }
 
+  /** A stock {@code sshd} refuses every name with a tag. */
+  public boolean takesOnlyItsOwnAccounts() {
+    return label.equals(ShippedPlatforms.LINUX_RADIUS.name());
+  }
+
   @Override
   public String toString() {
     return label;

@@ -52,6 +52,7 @@ public final class ApiServer implements AutoCloseable {
             provider.map(it -> broker.identities().singleSignOn(it, ForkJoinPool.commonPool())));
     endpoints.addAll(sso.all());
     endpoints.addAll(new CredentialEndpoints(broker, sso).all());
+    endpoints.addAll(new EmergencyEndpoints(broker).all());
     endpoints.addAll(new LoginEndpoints(broker).all());
     endpoints.addAll(new AuditEndpoints(broker, auditSearch).all());
     endpoints.addAll(new PolicyEndpoints(broker).all());

@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Standing;
+import latchkey.model.credentials.Emergency;
+import latchkey.model.credentials.SignIn;
 import latchkey.server.Broker;
 import latchkey.server.api.http.Browsers;
 import latchkey.server.api.http.Call;
@@ -91,11 +93,29 @@ record CredentialEndpoints(Broker broker, SsoEndpoints sso) {
     Map<String, String> fields = StreamedJson.strings(call.body(), TOKEN_FIELDS, TOKEN_FLAGS);
     String device = Specs.required(fields.get("device"), "device");
     boolean standIn = Boolean.parseBoolean(fields.get("stand_in"));
-    return tellingOfACut(
-            broker.mints().mint(credential, device, standIn, call.source(), call.thread()),
-            Refusal.NO_ROLE)
+    CompletableFuture<MintedToken> minted =
+        broker.mints().mint(credential, device, standIn, call.source(), call.thread());
+    return minted.exceptionallyCompose(failure -> retold(failure, credential, device));
+  }
+
+  /** Only its own region has a word on an emergency sign-in, and a client should go on to that. */
+  private CompletableFuture<MintedToken> retold(
+      Throwable failure, String credential, String device) {
+    Emergency emergency =
+        Refused.reasonOf(failure) == Refusal.OVERLOADED
+            ? null
+            : SignIn.verifyEitherKind(credential, broker.keyring())
+                .map(SignIn::emergency)
+                .orElse(null);
+    if (emergency != null) {
+      return CompletableFuture.failedFuture(
+          emergency.region() == broker.layout().indexOf(broker.region())
+              ? failure
+              : Rejection.inACut(new Refused(Refusal.OTHER_REGION)));
+    }
+    return tellingOfACut(CompletableFuture.<MintedToken>failedFuture(failure), Refusal.NO_ROLE)
         .exceptionallyCompose(
-            failure -> CompletableFuture.failedFuture(namingTheRegion(failure, device)));
+            told -> CompletableFuture.failedFuture(namingTheRegion(told, device)));
   }
 
   /** So that the client can try that region's servers, and then ask for a stand-in. */
@@ -134,7 +154,7 @@ record CredentialEndpoints(Broker broker, SsoEndpoints sso) {
         && broker.localLocking().here().all().isEmpty();
   }
 
-  private static Reply reply(SignedIn signedIn, boolean inACookie) {
+  static Reply reply(SignedIn signedIn, boolean inACookie) {
     Reply reply =
         Reply.json(
             StreamedJson.object(

@@ -8,7 +8,6 @@ import latchkey.api.LoginsReply;
 import latchkey.feed.View;
 import latchkey.model.Refusal;
 import latchkey.model.credentials.SignIn;
-import latchkey.model.marks.Subject;
 import latchkey.model.platforms.Line;
 import latchkey.model.platforms.LineKind;
 import latchkey.server.admin.RevokedShells;
@@ -79,7 +78,7 @@ record LoginPicture(View view) {
         Instant.ofEpochMilli(login.expiresAtMs()).toString(),
         login.token().subject().id(),
         signIn.subject().id(),
-        signIn.keySerial() == 0 ? null : Subject.key(signIn.principal(), signIn.keySerial()).id(),
+        signIn.keyId(),
         login.line().isOverRadius()
             && view.estate().recipientFor(login.line(), view.level()) != null,
         listed.shells() == 0 ? null : listed.shells(),

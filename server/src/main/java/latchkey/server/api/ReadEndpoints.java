@@ -31,7 +31,6 @@ import latchkey.model.Standing;
 import latchkey.model.credentials.SignIn;
 import latchkey.model.estate.Estate;
 import latchkey.model.estate.Principal;
-import latchkey.model.marks.Subject;
 import latchkey.model.names.Abbreviations;
 import latchkey.model.policy.AdminRight;
 import latchkey.model.policy.Need;
@@ -255,7 +254,11 @@ final class ReadEndpoints implements AutoCloseable {
   }
 
   private CompletableFuture<Reply> whoami(Call call) {
-    return judge(call).thenCompose(reader -> inTurn(reader, () -> whoami(reader)));
+    return broker
+        .bearers()
+        .judgeEitherKind(call.bearer())
+        .thenApply(this::reader)
+        .thenCompose(reader -> inTurn(reader, () -> whoami(reader)));
   }
 
   private static Reply whoami(Reader reader) {
@@ -272,9 +275,10 @@ final class ReadEndpoints implements AutoCloseable {
             self.adminRights().stream().map(AdminRight::word).toList(),
             self.inviteGroups(),
             by.subject().id(),
-            by.keySerial() == 0 ? null : Subject.key(self.name(), by.keySerial()).id(),
+            by.keyId(),
             Instant.ofEpochMilli(by.expiresAtMs()),
             Rows.grants(reader.view().estate(), grant -> grant.covers(self)).stream()
+                .filter(it -> it.emergency() || !by.isForAnEmergency())
                 .filter(
                     it ->
                         it.request().isPresent()

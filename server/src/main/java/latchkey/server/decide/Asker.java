@@ -85,7 +85,7 @@ public record Asker(
   }
 
   public Occasion occasion(long timeMs) {
-    return new Occasion(timeMs, remoteAddress);
+    return new Occasion(timeMs, remoteAddress, line.isForAnEmergency());
   }
 
   public String protocol() {

@@ -126,12 +126,14 @@ final class LineReads {
   /** A shard holds a whole request back for one line that has yet to arrive there. */
   private void sendApart(List<Read> batch) {
     Layout layout = core.around.layout();
-    if (layout.growths().isAtRest() && batch.stream().noneMatch(Read::doubted)) {
+    if (layout.growths().isAtRest()
+        && batch.stream().noneMatch(it -> it.doubted() || it.line().isForAnEmergency())) {
       send(batch);
       return;
     }
     split(batch, it -> isOnItsWay(it.line(), layout))
         .flatMap(part -> split(part, Read::doubted))
+        .flatMap(part -> split(part, it -> it.line().isForAnEmergency()))
         .forEach(this::send);
   }
 
@@ -147,8 +149,8 @@ final class LineReads {
   private void send(List<Read> batch) {
     Read oldest = batch.getFirst();
     var asked =
-        core.lease
-            .require(leftMs(oldest))
+        core.emergency
+            .requireLeaseFor(oldest.line(), leftMs(oldest))
             .thenRun(() -> batch.forEach(this::denyIfLocked))
             .thenCompose(_ -> ask(batch, oldest.doubted()));
     core.held(oldest.cameAtMs(), shard, asked)
@@ -180,7 +182,7 @@ final class LineReads {
     var unanswered = new ArrayList<Read>();
     for (int i = 0; i < batch.size(); i++) {
       Read read = batch.get(i);
-      Optional<LineSummary> summary = lines.summaries().get(i);
+      Optional<LineSummary> summary = lines.summaries().get(i).map(core.emergency::vet);
       summary.ifPresentOrElse(
           it -> cache.put(read.line(), it, batch.getFirst().cameAtMs()),
           () -> cache.forget(read.line()));

@@ -58,6 +58,9 @@ record LoginAddresses(List<String> from, Estate estate, Asker asker, long timeMs
   }
 
   private @Nullable Rights rightsAt(@Nullable String address) {
-    return estate.rights(asker.line().user(), asker.line().device(), new Occasion(timeMs, address));
+    return estate.rights(
+        asker.line().user(),
+        asker.line().device(),
+        new Occasion(timeMs, address, asker.line().isForAnEmergency()));
   }
 }

@@ -85,10 +85,13 @@ final class RadiusDevice extends KnownDevice implements Client {
     return keep(asker(request), Activity.of(request));
   }
 
-  private byte[] offer(Asker asker, Estate estate) {
+  private byte[] offer(Asker asker, boolean inAnEmergency, Estate estate) {
     Device record = requireNonNullElse(estate.deviceAt(asker.address()), device);
     Rights rights =
-        estate.rights(asker.line().user(), record.name(), asker.occasion(broker.timeMs()));
+        estate.rights(
+            asker.line().user(),
+            record.name(),
+            asker.occasion(broker.timeMs()).inAnEmergency(inAnEmergency));
     return rights == null
         ? new byte[0]
         : ACCEPTANCES.encode(

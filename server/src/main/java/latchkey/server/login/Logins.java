@@ -6,12 +6,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import latchkey.model.Digest;
 import latchkey.model.Names;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.model.Standing;
 import latchkey.model.credentials.Token;
 import latchkey.model.estate.Device;
 import latchkey.model.estate.Estate;
@@ -37,9 +39,9 @@ import org.jspecify.annotations.Nullable;
 public final class Logins {
   /** Words an acceptance from the estate under which its login is decided. */
   public interface Offer {
-    Offer NOTHING = (_, _) -> new byte[0];
+    Offer NOTHING = (_, _, _) -> new byte[0];
 
-    byte[] to(Asker asker, Estate estate);
+    byte[] to(Asker asker, boolean inAnEmergency, Estate estate);
   }
 
   /**
@@ -133,10 +135,11 @@ public final class Logins {
                                 shard ->
                                     redeem(
                                         core.shard(shard),
-                                        hash,
+                                        token,
                                         request,
                                         named.line(),
-                                        () -> senderOf(named, protocolId, attributes, startMs),
+                                        () ->
+                                            senderOf(named, token, protocolId, attributes, startMs),
                                         shard.equals(token.shard()) ? record : Deposit.NO_RECORD,
                                         startMs))
                             .from(named.line(), startMs + Core.DEVICE_PATIENCE_MS)))
@@ -151,12 +154,12 @@ public final class Logins {
 
   /** Read the lease first: the view at a request's arrival may be of any age. */
   private StoreCommand.Sender senderOf(
-      Asker asker, byte[] protocolId, Offer attributes, long startMs) {
+      Asker asker, Token token, byte[] protocolId, Offer attributes, long startMs) {
     naming.requireProven(asker);
     return new StoreCommand.Sender(
         asker.address(),
         Sameness.of(textOf(asker.address()), asker, protocolId),
-        new Bytes(attributes.to(asker, core.foresight.estate())),
+        new Bytes(attributes.to(asker, token.isForAnEmergency(), core.foresight.estate())),
         core.settings.rememberedShells(),
         asker.remoteAddress(),
         asker.exchange().promptedMsAgo() + core.loop.monotonicMs() - startMs,
@@ -204,7 +207,7 @@ public final class Logins {
 
   private CompletableFuture<Redemption> redeem(
       StoreClient shard,
-      Digest hash,
+      Token token,
       Digest request,
       Line line,
       Supplier<StoreCommand.Sender> sender,
@@ -212,20 +215,24 @@ public final class Logins {
       long startMs) {
     long lifetimeMs = core.settings.loginLifetime().toMillis();
     // Even with no lease the shard is asked, since a receipt may hold the answer.
-    return core.lease.askUnder(
+    return askUnder(
+        token,
         startMs + Core.HOLD_MS,
         standing -> {
           Supplier<StoreCommand.Redeem> redeem =
               () ->
                   new StoreCommand.Redeem(
-                      hash,
+                      token.hash(),
                       request,
                       line,
                       standing,
                       lifetimeMs,
                       Optional.of(sender.get()),
                       record,
-                      Optional.ofNullable(core.localLocks().against(line))
+                      Optional.ofNullable(
+                              token.isForAnEmergency() && standing == Standing.CURRENT
+                                  ? Refusal.NOT_CUT
+                                  : core.localLocks().against(line))
                           .or(
                               () ->
                                   Optional.ofNullable(
@@ -235,6 +242,20 @@ public final class Logins {
               .vet(line, redeem, shard, deadlineMs)
               .thenCompose(vetted -> decide(vetted, shard, startMs, deadlineMs));
         });
+  }
+
+  /**
+   * An emergency's token is decided only by a server of its own region, and only its shard knows
+   * which cut it was for. A server that is current knows that every cut is over.
+   */
+  private CompletableFuture<Redemption> askUnder(
+      Token token, long deadlineMs, Function<Standing, CompletableFuture<Redemption>> ask) {
+    if (!token.isForAnEmergency()) {
+      return core.lease.askUnder(deadlineMs, ask);
+    }
+    return core.emergency.isHere(token.shard().region())
+        ? core.emergency.askUnder(deadlineMs, ask)
+        : ask.apply(Standing.UNSURE);
   }
 
   /** What a shard must have reached to know of each drain that could concern the line, or 0. */

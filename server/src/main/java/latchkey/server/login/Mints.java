@@ -72,16 +72,24 @@ public final class Mints {
    */
   public CompletableFuture<MintedToken> mint(
       String credential, String device, boolean mayStandIn, String source, Executor thread) {
-    SignIn signIn = SignIn.verify(credential, core.keyring).orElse(null);
+    SignIn signIn = SignIn.verifyEitherKind(credential, core.keyring).orElse(null);
     String name = Names.fold(device);
     String[] fields = {
-      "sign_in", signIn == null ? "" : signIn.subject().id(), "device", name, "source", source
+      "sign_in",
+      signIn == null ? "" : signIn.subject().id(),
+      "device",
+      name,
+      "source",
+      source,
+      "emergency",
+      signIn != null && signIn.isForAnEmergency() ? "true" : ""
     };
     if (signIn == null) {
       core.auditRefusal(Refusal.BAD_SIGN_IN, "mint", fields);
       return failedFuture(new CompletionException(new Refused(Refusal.BAD_SIGN_IN)));
     }
-    var request = new Request(signIn, name, mayStandIn, fields, thread);
+    var request =
+        new Request(signIn, name, mayStandIn && !signIn.isForAnEmergency(), fields, thread);
     return request
         .inTurn()
         .thenCompose(issue -> issue.recorded().thenApply(_ -> issue.token()))
@@ -162,8 +170,9 @@ public final class Mints {
 
     CompletableFuture<Issue> underALease() {
       core.requireRoom();
-      return core.lease
-          .require(Core.HOLD_MS)
+      return core.emergency
+          .requireLeaseFor(signIn, Core.HOLD_MS)
+          .thenRun(this::checkAnyEmergency)
           .thenCompose(
               _ ->
                   core.foresight.outwaitDoubts(
@@ -179,10 +188,18 @@ public final class Mints {
                       this::atItsHome));
     }
 
+    /** Before any wait for another region, which a cut would make long. */
+    void checkAnyEmergency() {
+      if (signIn.isForAnEmergency()) {
+        new EmergencyMint(core, signIn, deviceName).check();
+      }
+    }
+
     CompletableFuture<Issue> atItsHome() {
+      checkAnyEmergency();
       core.localLocks().checkClear(signIn.principal(), deviceName);
       Refusal refusal = core.againstAMint(signIn);
-      if (refusal == null) {
+      if (refusal == null && !signIn.isForAnEmergency()) {
         core.foresight.checkMint(signIn.principal(), deviceName);
       }
       View view = core.view();
@@ -226,7 +243,9 @@ public final class Mints {
                       name, new Minted(signIn, deviceName, serial, view.index()), device);
                 }
                 LoginName standing =
-                    standIn.isPresent() ? name : standingName(name, issued, device);
+                    standIn.isPresent() || signIn.isForAnEmergency()
+                        ? name
+                        : standingName(name, issued, device);
                 CompletableFuture<?> kept =
                     Stake.GRANT.record(core, issued.deposited(), "mint", record);
                 return new Issue(
@@ -265,7 +284,7 @@ public final class Mints {
 
     StoreCommand.Mint attemptAt(Layout.Shard home, Bytes record) {
       deposit = record.equals(Deposit.NO_RECORD) ? deposit : record;
-      token = Token.generate(home, core.around.random());
+      token = Token.generate(home, signIn.isForAnEmergency(), core.around.random());
       return new StoreCommand.Mint(
           token.hash(),
           serial,

@@ -4,6 +4,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import latchkey.model.Standing;
 import latchkey.runtime.Series;
 import latchkey.server.Broker;
+import latchkey.server.signin.Identities;
 import latchkey.wire.Level;
 
 /** The series that are read from a broker. A scrape itself never asks another process. */
@@ -45,7 +46,38 @@ public final class BrokerMetrics {
         "latchkey_local_locks",
         "Local locks that this server enforces, and the directory has not saved.",
         () -> broker.localLocking().here().all().size());
+    registerEmergencies(metrics, broker.identities(), region);
     registerLease(metrics, broker, region);
+  }
+
+  private static void registerEmergencies(
+      PrometheusRegistry metrics, Identities identities, String region) {
+    Series.counted(
+        metrics,
+        "latchkey_emergency_sign_ins_total",
+        "Attempts to sign in by SSH key.",
+        counter -> {
+          counter.call(identities.emergencySignIns().given.doubleValue(), region, "ok");
+          counter.call(identities.emergencySignIns().refused.doubleValue(), region, "refused");
+        },
+        "region",
+        "outcome");
+    Series.counted(
+        metrics,
+        "latchkey_extension_requests_total",
+        "Requests to keep emergency grants working past the ceiling.",
+        counter -> {
+          counter.call(identities.extensions().waiting.doubleValue(), region, "waiting");
+          counter.call(identities.extensions().extended.doubleValue(), region, "extended");
+        },
+        "region",
+        "state");
+    Series.gauges(
+        metrics,
+        "latchkey_extension_left_seconds",
+        "What is left of the extension that this server knows of.",
+        gauge -> gauge.call(identities.extensions().leftMs() / 1000.0, region),
+        "region");
   }
 
   private static void registerLease(PrometheusRegistry metrics, Broker broker, String region) {

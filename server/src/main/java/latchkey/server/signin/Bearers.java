@@ -41,6 +41,29 @@ public final class Bearers {
         });
   }
 
+  /** The same, but an emergency sign-in will do while its cut lasts. It has no admin rights. */
+  public CompletableFuture<SignIn> judgeEitherKind(String credential) {
+    return core.loop.call(
+        () -> {
+          SignIn signIn = eitherKindOf(credential);
+          if (!signIn.isForAnEmergency()) {
+            return judge(credential);
+          }
+          long deadlineMs = core.loop.monotonicMs() + Core.HOLD_MS;
+          return core.lease
+              .await(Core.HOLD_MS)
+              .thenCompose(_ -> core.foresight.outwaitDoubts(signIn, deadlineMs))
+              .thenApply(
+                  _ ->
+                      switch (core.lease.standing()) {
+                        case UNSURE -> throw new Refused(Refusal.NO_LEASE);
+                        case CURRENT -> throw new Refused(Refusal.NOT_CUT);
+                        case CUT, STALE -> unless(core.emergency.against(signIn), signIn);
+                      })
+              .thenApply(_ -> unless(core.againstUse(signIn), signIn));
+        });
+  }
+
   /**
    * The sign-in, if under a lease it is live and meets the need. Every admin request that the
    * directory does not judge passes here, once all of it has been read. Completes on the loop.
@@ -148,7 +171,7 @@ public final class Bearers {
   }
 
   public void auditRefusal(String credential, String event, String source, Refusal refusal) {
-    SignIn.verify(credential, core.keyring)
+    SignIn.verifyEitherKind(credential, core.keyring)
         .ifPresent(
             by ->
                 core.auditRefusal(
@@ -161,9 +184,19 @@ public final class Bearers {
                     source));
   }
 
-  /** The sign-in that this cluster issued as this credential, live or not. */
+  /** The ordinary sign-in that this cluster issued as this credential, live or not. */
   public SignIn signInOf(String credential) {
-    return SignIn.verify(credential, core.keyring)
+    SignIn signIn = eitherKindOf(credential);
+    if (signIn.isForAnEmergency()) {
+      throw new Refused(
+          Refusal.NOT_ADMIN,
+          "An emergency sign-in only gets tokens and extends. For this, sign in as usual.");
+    }
+    return signIn;
+  }
+
+  private SignIn eitherKindOf(String credential) {
+    return SignIn.verifyEitherKind(credential, core.keyring)
         .orElseThrow(() -> new Refused(Refusal.BAD_SIGN_IN));
   }
 }

@@ -13,6 +13,8 @@ public final class Identities {
   private final Changes changes;
   private final LastAdmin lastAdmin;
   private final Enrolments enrolments;
+  private final Extensions extensions;
+  private final EmergencySignIns emergencySignIns;
 
   public Identities(
       Core core,
@@ -26,10 +28,20 @@ public final class Identities {
     this.changes = changes;
     this.lastAdmin = lastAdmin;
     enrolments = new Enrolments(core, bearers, signIns, changes, keyFit);
+    extensions = new Extensions(core, bearers);
+    emergencySignIns = new EmergencySignIns(core, signIns);
   }
 
   public SignIns signIns() {
     return signIns;
+  }
+
+  public EmergencySignIns emergencySignIns() {
+    return emergencySignIns;
+  }
+
+  public Extensions extensions() {
+    return extensions;
   }
 
   public Enrolments enrolments() {

@@ -51,6 +51,7 @@ public final class SignIns {
 
   private static final String INSTEAD_OF_A_CODE =
       " No code signs in here meanwhile. Sign in at a server of another region, or use a sign-in or a job's key that you already have."
+          + " If you have an emergency key, run: latchkey login USER --emergency --ssh-key FILE."
           + " With an admin's, latchkey lock --here shuts somebody out of this region.";
 
   /** A few seconds of hashing may wait. It is the first work to be held back in an overload. */
@@ -177,8 +178,7 @@ public final class SignIns {
   }
 
   /** Every "no" costs a guess, or the throttle would tell a right password from a wrong one. */
-  private CompletableFuture<SignIn> throttled(
-      Digest guesser, Supplier<CompletableFuture<SignIn>> attempt) {
+  CompletableFuture<SignIn> throttled(Digest guesser, Supplier<CompletableFuture<SignIn>> attempt) {
     return core.witness
         .countGuess(guesser, false)
         .thenCompose(
@@ -199,9 +199,13 @@ public final class SignIns {
     Account account = core.view().estate().accounts().get(name);
     Optional<Enrolment> enrolment = account == null ? Optional.empty() : account.enrolment();
     String hash = enrolment.map(Enrolment::passwordHash).orElse(Passwords.DECOY);
-    return offLoop(
-            Prefix.senderOf(source), () -> Passwords.matches(password, hash, passwords.engine()))
+    return matches(password, hash, source)
         .thenCompose(right -> spendIfClear(name, enrolment.filter(_ -> right), code, requestId));
+  }
+
+  CompletableFuture<Boolean> matches(String password, String hash, String source) {
+    return offLoop(
+        Prefix.senderOf(source), () -> Passwords.matches(password, hash, passwords.engine()));
   }
 
   /** {@code enrolment} is empty unless the password was right. */

@@ -73,6 +73,9 @@ final class CallTable {
         // The lab has no provider and no requests. IdentityIT and ChangeWindowsIT have the rest.
         return switch (path()) {
           case "/v1/sso/attempts", "/v1/sso/proofs" -> "503 no_sso";
+          case "/v1/emergency/challenges" -> "401 not_cut"; // EmergencyIT has the cut.
+          case "/v1/emergency/sign-ins" -> "400 invalid";
+          case "/v1/emergency/extensions" -> "401 not_cut";
           case "/console/token" -> "400 invalid"; // ConsoleIT asks about real tokens.
           case "/v1/role-requests" -> "403 no_role";
           case "/v1/approvals", "/v1/denials" -> "404 unknown_subject";
@@ -113,6 +116,12 @@ final class CallTable {
           new Row("/v1/sign-ins", "{'key': '$KEY'}", ANYONE),
           new Row("/v1/sso/attempts", "{'redirect_uri': 'http://127.0.0.1:1/callback'}", ANYONE),
           new Row("/v1/sso/proofs", "{'attempt': 'a', 'response': 'b'}", ANYONE),
+          new Row("/v1/emergency/challenges", "{'user': 'target'}", ANYONE),
+          new Row("/v1/emergency/sign-ins", "{'user': 'target', 'signature': 'none'}", ANYONE),
+          new Row(
+              "/v1/emergency/extensions",
+              "{'request_id': '$ID', 'duration': '1h', 'reason': 'r'}",
+              Set.of(ADMIN_ENGINEER)),
           get("/v1/cluster", SIGNED_IN),
           get("/console/reach?index=1", SIGNED_IN),
           new Row("/console/token", "{'token': 'none'}", SIGNED_IN),

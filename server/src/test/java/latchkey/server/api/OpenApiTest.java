@@ -15,6 +15,7 @@ import latchkey.api.ClusterReply;
 import latchkey.api.DecisionRequest;
 import latchkey.api.DrainReply;
 import latchkey.api.DrainRequest;
+import latchkey.api.EmergencyCalls;
 import latchkey.api.EnrolmentRequest;
 import latchkey.api.ExplainReply;
 import latchkey.api.ExplainRequest;
@@ -55,6 +56,11 @@ class OpenApiTest {
       classes = {
         SignInRequest.class,
         SignInReply.class,
+        EmergencyCalls.ExtensionRequest.class,
+        EmergencyCalls.ExtensionReply.class,
+        EmergencyCalls.ChallengeRequest.class,
+        EmergencyCalls.ChallengeReply.class,
+        EmergencyCalls.SignatureRequest.class,
         InvitationRequest.class,
         InvitationReply.class,
         EnrolmentRequest.class,

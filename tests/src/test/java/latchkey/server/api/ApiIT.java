@@ -163,6 +163,11 @@ class ApiIT {
     assertThat(code(503, "/v1/sso/attempts", null, attempt)).isEqualTo("no_sso");
     assertThat(code(503, "/v1/sso/proofs", null, "{'attempt': 'a', 'response': 'b'}"))
         .isEqualTo("no_sso");
+    // Nor is it cut. EmergencyIT signs in by key.
+    assertThat(code(401, "/v1/emergency/challenges", null, "{'user': 'a'}")).isEqualTo("not_cut");
+    assertThat(code(400, "/v1/emergency/sign-ins", null, "{'user': 'a'}")).isEqualTo("invalid");
+    String extension = "{'request_id': 'e', 'duration': '1h', 'reason': 'r'}";
+    assertThat(code(403, "/v1/emergency/extensions", admin, extension)).isEqualTo("not_admin");
     String people = "{'name': 'people', 'kind': 'job', 'admin_rights': ['sync']}";
     call(200, "/v1/changes", admin, "{'request_id': 'p', 'principals': [" + people + "]}");
     call(200, "/v1/syncs", admin, "{'request_id': 'y', 'job': 'people', 'people': []}");

@@ -119,7 +119,7 @@ public final class Login {
         it ->
             Asker.of(
                 it.line().loginName(), it.device(), it.address(), it.user(), it.port(), "", true),
-        (_, _) -> ADMINISTRATIVE_SERVICE);
+        (_, _, _) -> ADMINISTRATIVE_SERVICE);
   }
 
   private Attempt<Redemption> redeemAt(

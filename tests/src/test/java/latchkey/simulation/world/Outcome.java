@@ -32,6 +32,8 @@ public enum Outcome {
   BARRED,
   RULE,
   STALE,
+  NOT_CUT,
+  OTHER_REGION,
 
   NO_LEASE,
   NO_STORE,
