@@ -264,7 +264,10 @@ public final class Request {
     return details;
   }
 
-  /** Whether it has a mandatory argument, {@code name=value}, outside its command and with none of these names. */
+  /**
+   * Whether it has a mandatory argument, {@code name=value}, outside its command and with none of
+   * these names.
+   */
   boolean requiresMoreThan(String[] names) {
     for (int field = CALLER_FIELDS; field < fields; field++) {
       if (wordStarts[field] == 0 && !isAmong(field, names) && isMandatory(field)) {

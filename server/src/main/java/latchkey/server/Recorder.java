@@ -1,6 +1,7 @@
 package latchkey.server;
 
 import latchkey.model.commands.Grammar;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one thread's audit records, one at a time, and allocates nothing for a usual one. Call
@@ -20,6 +21,18 @@ public interface Recorder {
     void settled(long tag, boolean kept);
   }
 
+  /**
+   * Fields that many records have alike. They are masked and encoded once, so none is a command.
+   */
+  interface SharedFields {
+    void writeTo(Recorder recorder);
+
+    /** What a recorder of any thread has given to {@link #keep}, or null. */
+    byte @Nullable [] written();
+
+    void keep(byte[] text);
+  }
+
   /** Starts a record. Give its field {@code device} before any that holds a command. */
   void begin(String event);
 
@@ -34,6 +47,11 @@ public interface Recorder {
 
   /** Adds bytes as a device sent them, whether or not they are UTF-8. */
   void field(String name, byte[] bytes, int from, int to);
+
+  /** For a record that began with its grammar, and has a field already. */
+  default void fields(SharedFields shared) {
+    shared.writeTo(this);
+  }
 
   /** Ends the record. False if the log refuses it, and the waiter is then never called. */
   boolean end(Waiter waiter, long tag);

@@ -18,7 +18,8 @@ public record CommandPattern(Re2Program program) {
   private static final int SNOWMAN = 0x2603;
 
   /** Roles share many of their rules, and an edit of a role leaves most of them alone. */
-  private static final Cache<Map<String, CommandPattern>> KNOWN = new Cache<>(ConcurrentHashMap::new);
+  private static final Cache<Map<String, CommandPattern>> KNOWN =
+      new Cache<>(ConcurrentHashMap::new);
 
   private static final long BYTES_PER_STEP = 100;
 

@@ -50,8 +50,7 @@ final class GrantIndex {
     List<Grant> changed = changesTo(next);
     var groups = new HashSet<String>();
     changed.stream().filter(Grant::isPlain).forEach(it -> groups.addAll(it.principalGroups()));
-    Map<String, RolesByDevices> nextRoles =
-        groups.isEmpty() ? roles : rolesIn(next, groups);
+    Map<String, RolesByDevices> nextRoles = groups.isEmpty() ? roles : rolesIn(next, groups);
     if (changed.stream().allMatch(Grant::isPlain)) {
       return new GrantIndex(next, nextRoles, narrow, named);
     }
@@ -90,8 +89,7 @@ final class GrantIndex {
   }
 
   /** Works out these groups of principals again. */
-  private Map<String, RolesByDevices> rolesIn(
-      SortedMap<String, Grant> next, Set<String> groups) {
+  private Map<String, RolesByDevices> rolesIn(SortedMap<String, Grant> next, Set<String> groups) {
     var found = new HashMap<String, Map<String, Set<String>>>();
     for (Grant grant : next.values()) {
       for (String principals : grant.principalGroups()) {

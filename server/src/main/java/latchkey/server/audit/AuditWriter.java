@@ -279,6 +279,18 @@ public final class AuditWriter implements Audit, Closeable {
     }
 
     @Override
+    public void fields(SharedFields shared) {
+      byte[] written = shared.written();
+      if (written == null) {
+        int from = draft.length();
+        shared.writeTo(this);
+        shared.keep(draft.copyFrom(from));
+      } else {
+        draft.repeat(written);
+      }
+    }
+
+    @Override
     public boolean end(Waiter waiter, long tag) {
       return takesOrdinary() && commit.add(inbox, draft, Haste.AWAITED, false, waiter, tag);
     }

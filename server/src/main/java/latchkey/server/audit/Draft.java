@@ -108,6 +108,18 @@ final class Draft implements Supplier<Grammar> {
     }
   }
 
+  /** The fields that were added since the record had this length, for {@link #repeat}. */
+  byte[] copyFrom(int formerLength) {
+    return Arrays.copyOfRange(text, formerLength, length);
+  }
+
+  void repeat(byte[] fields) {
+    assert grammar != null : "the device is not looked for among these";
+    reserve(fields.length);
+    System.arraycopy(fields, 0, text, length, fields.length);
+    length += fields.length;
+  }
+
   /** The grammar by which this record's commands are masked. */
   @Override
   public Grammar get() {

@@ -78,8 +78,9 @@ public final class Authorizer {
    * The answer of {@link #command}, if the line's shard has lately said yes. Otherwise it is null,
    * and nothing has been done. It does not keep the text.
    */
-  public @Nullable Authorization commandIfCached(Asker asker, CharSequence command) {
-    return ifCached(asker, command, false);
+  public @Nullable Authorization commandIfCached(
+      Asker asker, LineCache.Bookmark ofItsLine, CharSequence command) {
+    return ifCached(asker, ofItsLine, command, false);
   }
 
   /** Whether no rule, mark or lock that this server knows speaks against it. It is no permit. */
@@ -128,7 +129,7 @@ public final class Authorizer {
 
   private CompletableFuture<Authorization> authorize(
       Asker asker, @Nullable String command, boolean oldWillDo) {
-    Authorization cached = ifCached(asker, command, oldWillDo);
+    Authorization cached = ifCached(asker, new LineCache.Bookmark(), command, oldWillDo);
     if (cached != null) {
       return completedFuture(cached);
     }
@@ -148,9 +149,12 @@ public final class Authorizer {
   }
 
   private @Nullable Authorization ifCached(
-      Asker asker, @Nullable CharSequence command, boolean oldWillDo) {
+      Asker asker,
+      LineCache.Bookmark ofItsLine,
+      @Nullable CharSequence command,
+      boolean oldWillDo) {
     long nowMs = core.loop.monotonicMs();
-    LineCache.Entry live = underALease(asker.line(), nowMs);
+    LineCache.Entry live = underALease(asker.line(), ofItsLine, nowMs);
     if (live == null || (live.isOld(nowMs) && !oldWillDo)) {
       return null;
     }
@@ -274,7 +278,12 @@ public final class Authorizer {
   }
 
   private LineCache.@Nullable Entry underALease(Line line, long nowMs) {
-    return core.lease.standing().serves() ? cache.get(line, nowMs) : null;
+    return underALease(line, new LineCache.Bookmark(), nowMs);
+  }
+
+  private LineCache.@Nullable Entry underALease(
+      Line line, LineCache.Bookmark bookmark, long nowMs) {
+    return core.lease.standing().serves() ? cache.get(line, bookmark, nowMs) : null;
   }
 
   private CompletableFuture<Decided> decide(Asker asker, @Nullable String command, ExecId id) {

@@ -65,6 +65,9 @@ public final class LineCache {
         int period,
         Rights rights) {}
 
+    /** Set before it leaves the cache, which it never enters again. */
+    private volatile boolean isDropped;
+
     private volatile long markIndex;
 
     /** The marks up to this index were allowed for too, by their notices. */
@@ -139,6 +142,9 @@ public final class LineCache {
               addresses,
               period,
               rights);
+      if (isDropped) {
+        worked = null;
+      }
       return rights;
     }
 
@@ -149,6 +155,11 @@ public final class LineCache {
         worked = null;
       }
     }
+  }
+
+  /** Where one line was last found. It saves the look-up, and none of the checks. */
+  public static class Bookmark {
+    private volatile @Nullable Entry entry;
   }
 
   private final Map<Line, Entry> entries = new ConcurrentHashMap<>();
@@ -163,7 +174,20 @@ public final class LineCache {
 
   /** Null unless the line is live, by a shard that had every mark that might hit it. */
   public @Nullable Entry get(Line line, long nowMs) {
-    Entry entry = entries.get(line);
+    return ifLive(line, entries.get(line), nowMs);
+  }
+
+  /** The same, with a bookmark that is only ever used for this line. */
+  @Nullable Entry get(Line line, Bookmark bookmark, long nowMs) {
+    Entry entry = bookmark.entry;
+    if (entry == null || entry.isDropped) {
+      entry = entries.get(line);
+      bookmark.entry = entry;
+    }
+    return ifLive(line, entry, nowMs);
+  }
+
+  private @Nullable Entry ifLive(Line line, @Nullable Entry entry, long nowMs) {
     if (entry == null
         || (line.standIn() >= 0 && core.distantLocks.mayLock(line))
         || core.knowledge().concerns(line, entry.markIndex, entry.known)
@@ -245,12 +269,18 @@ public final class LineCache {
   }
 
   public void forget(Line line) {
-    entries.remove(line);
+    entries.computeIfPresent(
+        line,
+        (_, entry) -> {
+          entry.isDropped = true;
+          entry.worked = null; // A bookmark may keep the entry, and must not keep an estate.
+          return null;
+        });
   }
 
   /** No locally locked line is ever here, so a cached command need not look for locks. */
   public void forgetLocked() {
-    entries.keySet().removeIf(this::isLocked);
+    entries.keySet().stream().filter(this::isLocked).forEach(this::forget);
   }
 
   /** Only its shard can say which line a close has ended. */
@@ -302,7 +332,7 @@ public final class LineCache {
           || (entry.expiresAtMs != Long.MAX_VALUE && drained && !mayKeep(next.getKey()))
           || (entry.seemsStopped && nowMs - entry.usedAtMs > AFTER_THE_LAST_STOP_MS)) {
         dead.note(next.getKey(), markOn(entry));
-        rest.remove();
+        forget(next.getKey());
       }
     }
     if (rest.hasNext()) {

@@ -1,10 +1,8 @@
 package latchkey.server.device;
 
-import java.util.function.BiConsumer;
 import latchkey.model.commands.Grammar;
 import latchkey.server.Intake;
 import latchkey.server.Recorder;
-import latchkey.server.decide.Asker;
 import latchkey.server.metrics.RequestMetrics;
 import latchkey.tacacs.AccountingReply;
 import latchkey.tacacs.Receipt;
@@ -17,13 +15,11 @@ final class Clerk {
           AccountingReply.Status.ERROR, "The record may not be stored. Send it again.");
 
   private final Recorder recorder;
-  private final BiConsumer<String, String> field;
   private final RequestMetrics.Wait wait;
 
   Clerk(Recorder recorder, RequestMetrics.Wait wait) {
     this.recorder = recorder;
     this.wait = wait;
-    field = recorder::field;
   }
 
   static AccountingReply replyFor(boolean kept) {
@@ -33,7 +29,7 @@ final class Clerk {
   /** Has the same fields as {@link KnownDevice#keep}, and gives the receipt once they are kept. */
   void record(
       Activity.Kind kind,
-      Asker asker,
+      Recorder.SharedFields caller,
       Text command,
       Text details,
       Grammar grammar,
@@ -41,8 +37,7 @@ final class Clerk {
     long startNs = System.nanoTime();
     recorder.begin(Intake.EVENT, grammar);
     recorder.word("record", kind.word);
-    asker.describe(asker.user(), field);
-    recorder.word("protocol", asker.protocol());
+    recorder.fields(caller);
     recorder.field("command", command.bytes(), 0, command.length());
     recorder.field("details", details.bytes(), 0, details.length());
     Recorder.Waiter waiter =

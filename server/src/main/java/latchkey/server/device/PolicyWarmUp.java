@@ -14,7 +14,8 @@ import latchkey.server.device.junos.JunosPatterns;
 
 /**
  * Works out what a policy's first requests would need, with CPU that nothing else wants. For 400
- * roles that takes a second or two, which a rush of logins would otherwise spend while commands wait.
+ * roles that takes a second or two, which a rush of logins would otherwise spend while commands
+ * wait.
  */
 final class PolicyWarmUp {
   /** About 100 MB. Further roles are compiled when they are first used. */

@@ -12,7 +12,7 @@ record Port(
     RequestMetrics metrics,
     Replies replies,
     Map<String, UpstreamServers> upstreams,
-    Askers askers,
+    Shells shells,
     Map<Executor, Clerk> clerks,
     Symptoms symptoms) {
   Port(Broker broker, RequestMetrics metrics) {
@@ -21,7 +21,7 @@ record Port(
         metrics,
         new Replies(broker.settings().loginLifetime()),
         new ConcurrentHashMap<>(),
-        new Askers(),
+        new Shells(),
         new ConcurrentHashMap<>(),
         new Symptoms(broker.audit()));
   }

@@ -15,7 +15,6 @@ import latchkey.model.Refused;
 import latchkey.model.commands.ArgumentLists;
 import latchkey.model.estate.Device;
 import latchkey.model.estate.Estate;
-import latchkey.model.names.LoginName;
 import latchkey.model.platforms.PlatformProfile;
 import latchkey.model.platforms.Wording;
 import latchkey.model.policy.Rights;
@@ -144,7 +143,8 @@ final class TacacsDevice extends KnownDevice implements Client {
 
   @Override
   public CompletableFuture<AuthorizationReply> authorize(Request request) {
-    Asker asker = asker(request);
+    Shell shell = port.shells().of(this, request);
+    Asker asker = shell.asker;
     String objection = objectionTo(request);
     if (objection != null) {
       auditUnsupported("authorize", asker, String.join(" ", request.arguments().all()));
@@ -156,7 +156,7 @@ final class TacacsDevice extends KnownDevice implements Client {
           rights -> AuthorizationReply.pass(replies.tacacs(rights)));
     }
     CharSequence command = commandIn(request);
-    return switch (broker.authorizer().commandIfCached(asker, command)) {
+    return switch (broker.authorizer().commandIfCached(asker, shell, command)) {
       case Authorization.Permit _ -> PERMITTED;
       case Authorization.Deny(Refusal reason) -> completedFuture(refusal(reason));
       case null ->
@@ -197,21 +197,21 @@ final class TacacsDevice extends KnownDevice implements Client {
 
   @Override
   public void account(Request record, Receipt receipt) {
-    Asker asker = askerOfARecord(record);
+    Shell shell = port.shells().of(this, record);
     if (record.bytes() > Intake.ORDINARY_CHARACTERS || Activity.isOnlyAWatchdog(record)) {
       var _ =
-          keep(asker, Activity.of(record, wording))
+          keep(shell.inRecords(), Activity.of(record, wording))
               .whenComplete((_, failure) -> receipt.give(Clerk.replyFor(failure == null)));
       return;
     }
     Activity.Kind kind = Activity.kindOf(record, wording);
     port.clerkOn(receipt.thread())
-        .record(kind, asker, record.command(), record.details(), profile.grammar(), receipt);
+        .record(kind, shell, record.command(), record.details(), profile.grammar(), receipt);
     if (kind == Activity.Kind.START || kind == Activity.Kind.STOP) {
-      report(asker, Activity.of(record, wording));
+      report(shell.inRecords(), Activity.of(record, wording));
     }
     if (kind == Activity.Kind.STOP) {
-      port.askers().forget(this, record);
+      port.shells().forget(this, record);
     }
   }
 
@@ -254,24 +254,8 @@ final class TacacsDevice extends KnownDevice implements Client {
         : AuthorizationReply.fail(message);
   }
 
-  private Asker askerOfARecord(Request record) {
-    Asker asker = asker(record);
-    String from = wording.addressInRecord(asker.remoteAddress());
-    return from.equals(asker.remoteAddress())
-        ? asker
-        : asker(asker.user(), asker.port(), from, false);
-  }
-
   Asker asker(Request request) {
-    Asker asker = port.askers().get(this, request);
-    if (asker == null) {
-      asker = asker(request.caller());
-      // Whom an abbreviation stands for depends on the other principals.
-      if (!LoginName.parse(asker.user()).isAbbreviated()) {
-        port.askers().put(this, request, asker);
-      }
-    }
-    return asker;
+    return port.shells().of(this, request).asker;
   }
 
   Asker asker(Caller caller) {

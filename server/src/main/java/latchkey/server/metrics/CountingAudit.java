@@ -192,6 +192,11 @@ public final class CountingAudit implements Audit {
     }
 
     @Override
+    public void fields(SharedFields shared) {
+      next.fields(shared);
+    }
+
+    @Override
     public boolean end(Waiter waiter, long tag) {
       return next.end(waiter, tag);
     }

@@ -1,7 +1,7 @@
 package latchkey.server.device;
 
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import latchkey.server.decide.Asker;
+import latchkey.model.names.LoginName;
 import latchkey.tacacs.Request;
 import org.jspecify.annotations.Nullable;
 
@@ -10,10 +10,8 @@ import org.jspecify.annotations.Nullable;
  * then needs no text decoded. It only saves work: a caller may lose its place to another at any
  * time. Any thread may call it.
  */
-final class Askers {
-  private record Known(int hash, TacacsDevice device, byte[] key, Asker asker) {}
-
-  /** So a full table takes about a sixtieth of the heap. */
+final class Shells {
+  /** So a full table takes about a thirtieth of the heap. */
   private static final int HEAP_BYTES_PER_SLOT = 32_768;
 
   private static final int MOST_SLOTS = 1 << 17;
@@ -22,28 +20,29 @@ final class Askers {
   private static final int MAX_KEY_BYTES = 160;
 
   /** A caller may be in either slot of a pair. */
-  private final AtomicReferenceArray<@Nullable Known> slots =
+  private final AtomicReferenceArray<@Nullable Shell> slots =
       new AtomicReferenceArray<>(
           Integer.highestOneBit(
               Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SLOT, 2, MOST_SLOTS)));
 
-  @Nullable Asker get(TacacsDevice device, Request request) {
+  Shell of(TacacsDevice device, Request request) {
     int hash = hashOf(device, request);
-    Known known = at(hash, hash, device, request);
+    Shell known = at(hash, hash, device, request);
     known = known != null ? known : at(hash ^ 1, hash, device, request);
-    return known == null ? null : known.asker();
+    return known != null ? known : add(device, request, hash);
   }
 
-  void put(TacacsDevice device, Request request, Asker asker) {
-    byte[] key = request.callerKey();
-    if (key.length <= MAX_KEY_BYTES) {
-      int hash = hashOf(device, request);
+  private Shell add(TacacsDevice device, Request request, int hash) {
+    var shell = new Shell(device, device.asker(request.caller()), request.callerKey(), hash);
+    // Whom an abbreviation stands for depends on the other principals.
+    if (shell.key.length <= MAX_KEY_BYTES && !LoginName.parse(shell.asker.user()).isAbbreviated()) {
       int slot = slotOf(hash);
-      Known displaced = slots.getAndSet(slot, new Known(hash, device, key, asker));
+      Shell displaced = slots.getAndSet(slot, shell);
       if (displaced != null) {
         slots.setRelease(slot ^ 1, displaced);
       }
     }
+    return shell;
   }
 
   /** What is dropped soon costs the collector nothing. */
@@ -56,12 +55,12 @@ final class Askers {
     }
   }
 
-  private @Nullable Known at(int place, int hash, TacacsDevice device, Request request) {
-    Known known = slots.getAcquire(slotOf(place));
+  private @Nullable Shell at(int place, int hash, TacacsDevice device, Request request) {
+    Shell known = slots.getAcquire(slotOf(place));
     return known != null
-            && known.hash() == hash
-            && known.device().equals(device)
-            && request.hasCallerKey(known.key())
+            && known.hash == hash
+            && known.device.equals(device)
+            && request.hasCallerKey(known.key)
         ? known
         : null;
   }
