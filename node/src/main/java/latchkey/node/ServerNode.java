@@ -62,7 +62,10 @@ import org.slf4j.LoggerFactory;
 public final class ServerNode {
   private static final Logger LOG = LoggerFactory.getLogger(ServerNode.class);
   private static final int CPUS = Runtime.getRuntime().availableProcessors();
-  private static final int MOST_DEVICE_THREADS = 8;
+
+  /** With one for each CPU they wait for CPUs six times as long; see journal/device-threads.md. */
+  private static final int DEVICE_THREADS = Math.clamp(CPUS * 3L / 4, Math.min(CPUS, 2), 8);
+
   private static final Duration SNAPSHOT_PATIENCE = Duration.ofSeconds(10);
 
   private static final long STALL_MS = 1000;
@@ -296,7 +299,7 @@ public final class ServerNode {
   /** A server that cannot finish this still serves, if slowly at first. */
   private void warmUp(ServerAudit audit, Broker broker, String region) {
     try (AuditWriter log = audit.discarding(node.id())) {
-      WarmUp.run(broker.auditedTo(new CountingAudit(log, new PrometheusRegistry())), region, false);
+      WarmUp.run(broker.auditedTo(new CountingAudit(log, new PrometheusRegistry())), region);
     } catch (IOException e) {
       LOG.info("The warm-up ended early: {}", e.getMessage());
     }
@@ -349,6 +352,6 @@ public final class ServerNode {
         node.resolve(config.radius()),
         config.radiusAccounting().map(node::resolve).orElse(null),
         isBalancer,
-        options.threads() > 0 ? options.threads() : Math.min(CPUS, MOST_DEVICE_THREADS));
+        options.threads() > 0 ? options.threads() : DEVICE_THREADS);
   }
 }

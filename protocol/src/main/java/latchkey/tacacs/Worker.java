@@ -33,8 +33,9 @@ final class Worker {
   private static final long SAMPLE_GAP_MS = 5;
 
   /**
-   * A synced group of records brings a hundred replies at once, and a command should not wait for
-   * them all. So a turn sends only a few, until some have been left for this long.
+   * A synced group of records brings a hundred replies at once, and a command or a login should not
+   * wait for them all. So a turn sends only a few. Once some have been left for this long, it sends
+   * a quarter of them as well, so that they cannot pile up.
    */
   private static final long LATE_REPLIES_WAIT_MS = 3;
 
@@ -76,7 +77,7 @@ final class Worker {
   /** Of this turn, or -1. Held connections are served promptly even while new ones queue. */
   private long longestWaitMs = -1;
 
-  private long allRepliesDueMs = Long.MAX_VALUE;
+  private long repliesDueMs = Long.MAX_VALUE;
   private long sweepAtMs = monotonicMs() + SWEEP_MS;
 
   Worker(
@@ -152,14 +153,12 @@ final class Worker {
       return;
     }
     long nowMs = monotonicMs();
-    int most = nowMs < allRepliesDueMs ? LATE_REPLIES_PER_TURN : lateTasks.size();
+    int most = LATE_REPLIES_PER_TURN + (nowMs < repliesDueMs ? 0 : lateTasks.size() / 4);
     for (int sent = 0; sent < most && !lateTasks.isEmpty(); sent++) {
       lateSockets.remove().resume(lateTasks.remove());
     }
-    allRepliesDueMs =
-        lateTasks.isEmpty()
-            ? Long.MAX_VALUE
-            : Math.min(allRepliesDueMs, nowMs + LATE_REPLIES_WAIT_MS);
+    repliesDueMs =
+        lateTasks.isEmpty() ? Long.MAX_VALUE : Math.min(repliesDueMs, nowMs + LATE_REPLIES_WAIT_MS);
   }
 
   /** Has the socket run a task in this turn or a later one. Any thread may call it. */

@@ -84,6 +84,10 @@ final class CompiledRoles {
     return next;
   }
 
+  void compile(String role) {
+    requireNonNull(slots.get(role)).compiled();
+  }
+
   Rights rights(Set<String> roles, String platform) {
     Rights known = combinations.get().get(new Held(roles, platform));
     return known != null

@@ -78,10 +78,22 @@ public final class Policy {
 
   private GrantIndex index() {
     if (!wasAsked) {
-      index = index.updatedTo(grants);
-      wasAsked = true;
+      indexGrants();
     }
     return index;
+  }
+
+  /**
+   * Does now what the first question would. Threads that ask meanwhile wait, and do not repeat it.
+   */
+  public synchronized void indexGrants() {
+    index = index.updatedTo(grants);
+    wasAsked = true;
+  }
+
+  /** Does now what the first command under one of its roles would. */
+  public void compile(Role role) {
+    compiled.compile(role.name());
   }
 
   public Map<String, Role> roles() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import latchkey.linux.Priority;
@@ -25,12 +26,13 @@ final class PolicyWarmUp {
 
   private PolicyWarmUp() {}
 
-  /** Follows the policy for as long as the process runs. */
-  static void start(Supplier<Policy> policy) {
+  /** Once the server has its lease, follows the policy for as long as the process runs. */
+  static void start(CompletableFuture<?> leased, Supplier<Policy> policy) {
     var warmUp = new PolicyWarmUp();
     Priority.lowered(Thread.ofPlatform().daemon().name("policy").factory())
         .newThread(
             () -> {
+              leased.join();
               while (true) {
                 warmUp.prepare(policy.get());
                 LockSupport.parkNanos(SECONDS.toNanos(1));
@@ -40,7 +42,7 @@ final class PolicyWarmUp {
   }
 
   private void prepare(Policy policy) {
-    policy.periodOf(0); // It indexes the grants.
+    policy.indexGrants();
     Map<String, Role> roles = policy.roles();
     if (roles.equals(done)) {
       return;
@@ -49,7 +51,7 @@ final class PolicyWarmUp {
     for (Role role : roles.values()) {
       steps += Rights.steps(role);
       if (steps <= MOST_STEPS && !role.equals(done.get(role.name()))) {
-        Rights.flaws(role);
+        policy.compile(role);
         JunosPatterns.of(List.of(role, role)); // As the highest role, and as one beside it.
       }
     }

@@ -52,9 +52,6 @@ public final class WarmUp implements Clients {
   /** The JVM compiles a rehearsed method at its 128th call. */
   private static final int ROUNDS = 200;
 
-  /** Enough to load and link the path. With a tenth of a core, that alone takes seconds. */
-  private static final int BRIEF_ROUNDS = 2;
-
   /** A session mostly waits for the store, so several are played at once. */
   private static final int ROUNDS_AT_ONCE = 40;
 
@@ -77,11 +74,9 @@ public final class WarmUp implements Clients {
   private final Broker broker;
   private final Port unseen;
   private final Device device;
-  private final int rounds;
   private int sessionId;
 
-  private WarmUp(Broker broker, String region, int rounds) {
-    this.rounds = rounds;
+  private WarmUp(Broker broker, String region) {
     this.broker = broker;
     unseen = new Port(broker, new RequestMetrics(new PrometheusRegistry()));
     random.nextBytes(key);
@@ -104,10 +99,10 @@ public final class WarmUp implements Clients {
    * five.
    *
    * @param broker one whose audit log is not the server's own
-   * @param brief for a server with so little load that interpreted code will do
    */
-  public static void run(Broker broker, String region, boolean brief) throws IOException {
-    var warmUp = new WarmUp(broker, region, brief ? BRIEF_ROUNDS : ROUNDS);
+  public static void run(Broker broker, String region) throws IOException {
+    var warmUp = new WarmUp(broker, region);
+    PolicyWarmUp.start(broker.whenOpen(), () -> broker.view().estate().policy());
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try (TacacsListener listener =
         TacacsListener.open(anyPort, warmUp, () -> Integer.MAX_VALUE, Integer.MAX_VALUE, 1)) {
@@ -117,17 +112,14 @@ public final class WarmUp implements Clients {
       broker.whenOpen().join();
       long readyNs = System.nanoTime();
       int withTheStore = warmUp.playWithTheStore(port);
-      int lines = brief ? 0 : warmUp.preload();
+      int lines = warmUp.preload();
       LOG.info(
           "Warmed up with {} rounds alone, and then in {} ms with {} of {} sessions and {} busy lines",
           alone,
           (System.nanoTime() - readyNs) / 1_000_000,
           withTheStore,
-          warmUp.rounds,
+          ROUNDS,
           lines);
-    }
-    if (!brief) {
-      PolicyWarmUp.start(() -> broker.view().estate().policy());
     }
   }
 
@@ -155,7 +147,7 @@ public final class WarmUp implements Clients {
   /** While the server waits for its store. */
   private int playAlone(InetSocketAddress port) throws IOException {
     int done = 0;
-    for (; done < rounds && !broker.whenOpen().isDone(); done++) {
+    for (; done < ROUNDS && !broker.whenOpen().isDone(); done++) {
       exchange(
           port,
           List.of(
@@ -171,9 +163,9 @@ public final class WarmUp implements Clients {
   private int playWithTheStore(InetSocketAddress port) throws IOException {
     long endNs = inMs(SESSIONS_LIMIT_MS);
     int done = 0;
-    while (done < rounds && leftMs(endNs) > 1 && hasLease()) {
+    while (done < ROUNDS && leftMs(endNs) > 1 && hasLease()) {
       var connections = new ArrayList<List<Body>>();
-      for (int i = 0; i < ROUNDS_AT_ONCE && done < rounds; i++) {
+      for (int i = 0; i < ROUNDS_AT_ONCE && done < ROUNDS; i++) {
         connections.addAll(session(done++));
       }
       exchange(port, connections, endNs);

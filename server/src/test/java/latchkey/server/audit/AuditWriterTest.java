@@ -25,6 +25,7 @@ import latchkey.audit.Health;
 import latchkey.audit.Stored;
 import latchkey.link.NettyLoop;
 import latchkey.server.Recorder;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import tools.jackson.core.json.JsonWriteFeature;
@@ -95,6 +96,45 @@ class AuditWriterTest {
     for (int i = 0; i < unnumbered.size(); i += 2) {
       assertThat(unnumbered.get(i + 1)).isEqualTo(unnumbered.get(i));
     }
+  }
+
+  @Test
+  void sharedFieldsAreMaskedOnceAndRepeated() throws IOException {
+    var shared =
+        new Recorder.SharedFields() {
+          byte @Nullable [] written;
+          int writes;
+
+          @Override
+          public void writeTo(Recorder recorder) {
+            writes++;
+            recorder.field("user", "lk_" + "0".repeat(16) + "_" + "0".repeat(40));
+            recorder.field("port", "tty\"1");
+          }
+
+          @Override
+          public byte @Nullable [] written() {
+            return written;
+          }
+
+          @Override
+          public void keep(byte[] text) {
+            written = text;
+          }
+        };
+    try (var audit = open()) {
+      for (String kind : List.of("start", "command")) {
+        Recorder recorder = audit.recorder(Runnable::run);
+        recorder.begin("account", Platforms.NONE.of("r1"));
+        recorder.word("record", kind);
+        recorder.fields(shared);
+        recorder.field("command", "exit");
+        recorder.endUnawaited();
+      }
+    }
+    assertThat(shared.writes).isOne();
+    assertThat(records().map(it -> it.field("user") + it.field("port") + it.field("command")))
+        .containsExactly("[credential]tty\\\"1exit", "[credential]tty\\\"1exit");
   }
 
   @Test

@@ -1,0 +1,58 @@
+# How many device threads, and how they are scheduled
+
+## Where the peak's time went
+
+Commit 4906e8b1 under `bench/peak.py`'s load, with the server on nine of 32 EPYC CPUs and 0.2 withheld by the host. Cores are from the kernel's counters, and the indented rows from async-profiler, which added 4%.
+The peak took **8.8 cores, and the limit takes 3.3**. A cached command's p50 was 0.33 ms. Its p99 was 4 to 7 ms in most seconds, and 20 to 40 in one second of five.
+
+| | Cores | Garbage, MB a second |
+|---|--:|--:|
+| **Device threads** | **5.25** | 83 |
+| – the kernel: `shutdown`, which sends the reply, 0.87; `accept` 0.69; `send` 0.65; sleeping and waking 0.40; `close` 0.38; `recv` 0.31 | 3.4 | 17 |
+| – records: masking 0.18, their other fields 0.19, the rest 0.10 | 0.47 | 15 |
+| – MD5 | 0.26 | |
+| – rules | 0.21 | 10 |
+| – finding the sender, the caller, the line and the rights | 0.29 | 5 |
+| – logins | 0.14 | 16 |
+| – auditing denials | 0.10 | 7 |
+| The API's threads | 0.47 | 33 |
+| The loop | 0.36 | 15 |
+| The audit log's threads | 0.47 | 34 |
+| The collector and the compilers | 0.07 | |
+| **Three store members** | **2.18** | |
+
+- **The device threads' time in the kernel is already the whole limit.** With no Java at all on those threads, the peak would take 6.9 cores. So 5.6 cannot be reached on this path: logins and the audit log take 3.5.
+- Requests that had to wait, whose chains of futures we had meant to replace, do not appear in the profile.
+- A collection paused the server for 10 ms once a second, which is just the slowest hundredth.
+
+## The options
+
+Commit d361d123 rotates switches every 1.5 s under one run. Cells are three slots in order, and waits are in ms. "Waiting" is the seconds that the device threads together wait for a CPU in each second.
+All rows but the first ask the kernel how many connections are queued, and accept just those. No answer was wrong.
+
+| Threads; CPUs withheld | Switch | Their cores | Waiting | Cached command, p50 | p99 | Login, p50 |
+|---|---|---|--:|---|---|---|
+| 8; 1.5 | As it was | 4.96, 5.14, 5.15 | 1.48 | 1.19, 1.00, 0.70 | 40, 36, 13 | 15, 11, 9.0 |
+| | Exact accepts | 4.99, 5.06, 5.08 | 1.64 | 1.66, 0.64, 0.47 | 34, 14, 13 | 21, 14, 6.6 |
+| | A nap of 0.1 ms | 4.91, 5.02, 4.88 | 1.44 | 3.49, 0.90, 0.71 | 49, 14, 19 | 30, 9.3, 6.2 |
+| | Slices of 0.1 ms | 4.95, 4.93, 4.99 | 1.61 | 1.06, 0.71, 0.52 | 22, 24, 41 | 13, 8.0, 7.6 |
+| | Pinned | 5.18, 5.32, 5.19 | 0.92 | 0.49, 0.41, 0.27 | 8.7, 18, 7.0 | 8.9, 7.8, 4.3 |
+| | Pinned, and a nap | 5.07, 5.04, 5.00 | 0.99 | 0.63, 0.58, 0.49 | 6.9, 6.1, 3.7 | 8.8, 7.1, 4.1 |
+| | `SCHED_FIFO` | 5.60, 5.74, 5.67 | 0.03 | 0.32, 0.29, 0.21 | 7.7, 4.2, 2.1 | 24, 14, 8.3 |
+| | That, and a nap | 5.59, 5.61, 5.58 | 0.03 | 0.48, 0.41, 0.37 | 6.2, 3.1, 3.1 | 20, 12, 10 |
+| **6; 0** | **None** | 4.88, 4.76, 4.75 | 0.24 | 0.33, 0.26, 0.26 | 13, 4.6, 5.1 | 6.6, 3.9, 3.6 |
+| | A nap | 4.65, 4.61, 4.86 | 0.29 | 0.58, 0.53, 0.65 | 11, 6.8, 18 | 4.7, 4.2, 7.9 |
+| | Short slices | 4.87, 4.81, 4.86 | 0.20 | 0.28, 0.26, 0.30 | 2.3, 4.2, 25 | 3.9, 3.5, 3.6 |
+| | Pinned | 4.72, 4.69, 4.82 | 0.20 | 0.25, 0.25, 0.24 | 5.8, 5.1, 1.6 | 3.4, 3.4, 3.2 |
+| | `SCHED_FIFO` | 4.96, 4.78, 4.98 | 0.01 | 0.24, 0.23, 0.24 | 8.3, 12, 11 | 5.8, 5.7, 4.2 |
+| 5; 0 | None | 4.45, 4.62, 4.61 | 0.08 | 0.34, 0.50, 0.40 | 9.6, 9.9, 6.1 | 4.0, 4.2, 4.1 |
+| | `SCHED_FIFO` | 4.56, 4.46, 4.62 | 0.01 | 0.36, 0.31, 0.38 | 9.6, 6.4, 6.0 | 6.3, 4.8, 5.6 |
+
+## The choice
+
+**Three threads for every four CPUs, and nothing else.** The run with eight lost CPUs to the host, so its waits flatter the others. But its time spent waiting for a CPU is that of an earlier, quieter run.
+
+- **We expected to take `SCHED_FIFO`, and it lost.** The earlier experiment had not looked at logins. It hands the commands' wait to the loop and the API, and with six threads gains commands nothing. So no flood can starve a lease by it either.
+- Pinning is a little better still, and needs no privilege. But servers that share a machine would pin to the same CPUs, and three slots do not show that the gain is real.
+- A nap saves 3% of the CPU and doubles the median. Exact accepts save nothing that can be seen.
+- The price: a server that gets nothing but commands can use only three quarters of its CPUs for them, unless `threads` is set.
