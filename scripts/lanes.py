@@ -53,6 +53,7 @@ NEEDS = {
     "EveryKindIT": Need(4, 300),
     "NoNativeLibrariesIT": Need(8, 70),
     "HungDiskIT": Need(8, 60),
+    "CeilingIT": Need(4, 45),
     "InteropIT": Need(8, 60),
     "ConsoleIT": Need(8, 100),
     "IdentityIT": Need(8, 60),

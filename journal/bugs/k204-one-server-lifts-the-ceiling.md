@@ -14,4 +14,4 @@ The lifetimes are in the list because a mark is dropped after their sum.
 Below level 7 a renewal has no such field, so the first and third points start with the upgrade's commit.
 
 Tests: `CeilingTest.onlyServersAndMembersTogetherCanRaiseTheCeiling` and `UnevenSettingsTest`.
-The first fails without the lower ceiling. I did not reproduce the bug on a lab of 0.6.0, only in that test. On a lab of this release, the restarted server stayed `stale`, its `start` record had `8h`, and `status --wait` failed after the heal. No test in the suite holds those last two yet.
+The first fails without the lower ceiling. I did not reproduce the bug on a lab of 0.6.0, only in that test. On a lab of this release, the restarted server stayed `stale`, its `start` record had `8h`, and `status --wait` failed after the heal. `CeilingIT` now holds all three.
