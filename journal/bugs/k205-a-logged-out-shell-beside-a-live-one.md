@@ -24,4 +24,4 @@ When all names are taken, a mint gets the one whose sessions stopped longest ago
 **What cannot be told.** Two sign-ins that *choose* one name, as saved sessions do, still share a line, and so do more than 33 whose shells are all listed. A command of either shell is the same request. Latchkey permits it, since a denial would end good shells at every logout, and `logout --revoke` is there for a sign-in that may be stolen.
 
 **Tests.** `SpareNamesTest`, which replaces the known issue `LoginRightsTest.anEndedShellEndsBesideALiveLoginUnderItsStandingName`. The simulation's check that Linux is offered the plain name has a new excuse, `Names.mayOfferASpareName`.
-Two seeds later failed that check on names that were right, so the excuse grew by those two cases. In one, a sign-in kept the tagged name that it had been given before a close. In the other, its region had been declared lost, and the new shard knew its shell only by a start record, so it could have been anybody's.
+Two seeds later failed that check on names that were right, so the excuse grew by those two cases. In one, a sign-in kept the tagged name that it had been given before a close. In the other, its region had been declared lost, and the new shard knew its shell only by a start record, so it could have been anybody's. A [second reading](../c-second-reading-of-closes-and-spare-names.md) then narrowed it.

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import latchkey.model.estate.Device;
 import latchkey.model.platforms.LineKind;
 import latchkey.model.platforms.Platform;
+import latchkey.server.login.Mints.MintedToken;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Login;
@@ -15,6 +16,8 @@ import latchkey.simulation.world.Shell;
 
 /** What kind of name a login was typed under, and whether that name was current. */
 final class Names {
+  private static final long SHORTEST_CLAIM_MS = 60_000;
+
   /** A principal that has had this many sign-in names on an NX-OS device gets the standing one. */
   private static final int NXOS_NAMES = 16;
 
@@ -98,38 +101,58 @@ final class Names {
   }
 
   /**
-   * Whether the plain name may be another sign-in's on the device, or that of a shell whose login
-   * has expired or is unknown to the shard. A mint then offers a spare standing name. A sign-in
-   * also keeps the one that it was given while the plain name was retired.
+   * Whether an earlier mint of its principal for the box may be in the way of the plain name. A
+   * mint then offers a spare standing name.
    */
   boolean mayOfferASpareName(History.Mint mint) {
-    long lifetimeMs = judge.world().settings().loginLifetime().toMillis();
-    long byMs = mint.attempt().endedMs();
-    return mint.attempt().value().user().equals(mint.attempt().value().standingUser())
+    Attempt<MintedToken> asked = mint.attempt();
+    return asked.value().user().equals(asked.value().standingUser())
         && history.mints.stream()
-            .filter(it -> it.attempt().wasTakenUp() && it.attempt().beganMs() <= byMs)
+            .filter(it -> !it.equals(mint) && it.attempt().wasTakenUp())
+            .filter(it -> it.attempt().beganMs() <= asked.endedMs())
             .filter(it -> it.signIn().principal().equals(mint.signIn().principal()))
             .filter(it -> judge.boxOf(mint).names().contains(it.device().name()))
             .anyMatch(
                 it ->
-                    it.signIn().serial() != mint.signIn().serial()
-                        || it.attempt().beganMs() + lifetimeMs <= byMs
-                        || mayHaveLackedThePlainName(it)
-                        || mayHaveALoginUnknownAt(it, mint.attempt()));
+                    it.signIn().serial() == mint.signIn().serial()
+                        ? mayHaveGivenASpareName(it) || mayHaveALoginThatIsNoLongerItsOwn(it, asked)
+                        : mayStillClaimItsName(it, asked)
+                            || loginsOf(it, asked).findAny().isPresent());
   }
 
-  private boolean mayHaveLackedThePlainName(History.Mint mint) {
-    return mayGoAroundAMissedShell(mint)
-        || retirements.mayLackThePlainName(
-            mint.signIn().principal(), mint.device().name(), judge.views(mint.attempt()));
+  /** A sign-in keeps it. That mint's own name has been checked, if it got one. */
+  private static boolean mayHaveGivenASpareName(History.Mint mint) {
+    Attempt<MintedToken> asked = mint.attempt();
+    return asked.outcome().isYes()
+        ? !asked.value().user().equals(mint.signIn().principal())
+        : !asked.outcome().isDecided();
   }
 
-  private boolean mayHaveALoginUnknownAt(History.Mint mint, Attempt<?> later) {
+  /** Twice the claim's length allows for the shard's clock. */
+  private boolean mayStillClaimItsName(History.Mint mint, Attempt<?> later) {
+    long claimMs = Math.max(judge.world().settings().tokenLifetime().toMillis(), SHORTEST_CLAIM_MS);
+    Attempt<?> asked = mint.attempt();
+    return asked.outcome().isYes()
+        ? later.beganMs() - asked.endedMs() <= 2 * claimMs
+        : !asked.outcome().isDecided();
+  }
+
+  /** It may have expired, or be unknown to the shard, or be under a name that was not offered. */
+  private boolean mayHaveALoginThatIsNoLongerItsOwn(History.Mint mint, Attempt<?> later) {
+    long lifetimeMs = judge.world().settings().loginLifetime().toMillis();
     var lines = new Lines(judge, this);
-    return history.logins.stream()
-        .filter(it -> it.mint().equals(mint) && it.firstSentMs() <= later.endedMs())
+    return loginsOf(mint, later)
         .anyMatch(
-            it -> judge.losesItsHome(mint, later) || lines.mayBeForgotten(it, later.endedMs()));
+            it ->
+                !it.hasThePlainName()
+                    || mint.attempt().beganMs() + lifetimeMs <= later.endedMs()
+                    || judge.losesItsHome(mint, later)
+                    || lines.mayBeForgotten(it, later.endedMs()));
+  }
+
+  private Stream<Login> loginsOf(History.Mint mint, Attempt<?> later) {
+    return history.logins.stream()
+        .filter(it -> it.mint().equals(mint) && it.firstSentMs() <= later.endedMs());
   }
 
   /** The logins of the mint's principal that may have such a shell on its device. */
