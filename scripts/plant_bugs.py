@@ -142,6 +142,10 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
         ("store/witness/Witness", "poll.caughtUp() ||", "true ||"),
         ("store/witness/Witness", ".thenCompose(_ -> backLease())", ""),
     ],
+    "a-prebuilt-view-fits-any-delta": [
+        ("feed/Prebuilder", "&& Arrays.equals(next.delta(), delta)", "")
+    ],
+    "a-prebuilt-view-fits-any-view": [("feed/Prebuilder", "forgetUnlessTheyFollow(view);", "")],
     "losses-are-not-enforced": [("store/follower/Follower", "owner.enforce(losses, renewal);", "")],
     "losses-are-due-late": [
         ("server/lease/Lease", "with(losses, dueAtMs, view)", "with(losses, dueAtMs + 2000, view)")
@@ -403,6 +407,8 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
 
 # These need a record, a delay or a fault that the random runs seldom or never have.
 SCENARIOS = {
+    "a-prebuilt-view-fits-any-delta": "feed.PrebuilderTest",
+    "a-prebuilt-view-fits-any-view": "feed.PrebuilderTest",
     "a-long-lease-needs-no-witness": "IsolatedServerTest",
     "a-close-waits-for-no-region": "LoginNamesTest",
     "any-stop-empties-a-listing": "RecordsTest",

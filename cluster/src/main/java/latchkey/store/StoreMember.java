@@ -1,5 +1,7 @@
 package latchkey.store;
 
+import java.util.concurrent.Executor;
+import latchkey.feed.Prebuilder;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -94,6 +96,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   private final Replica<StoreCommand> replica;
   private final GroupService<StoreRequest> service;
   private final Gate progress;
+  private final Prebuilder views;
   private final Ceiling ceiling;
   private final MintGate mintGate;
   private @Nullable Witness witness;
@@ -103,7 +106,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   private long knownSeen;
   private long heardBacklogMs;
 
-  private StoreMember(Surroundings direct, Layout.Shard shard, ReplicatedLog log, long heapBytes) {
+  private StoreMember(Surroundings direct, Layout.Shard shard, ReplicatedLog log, Executor builder, long heapBytes) {
     List<String> members = direct.layout().members(shard);
     around = direct.withDetoursThrough(members);
     this.shard = shard;
@@ -113,6 +116,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     replica = new Replica<>(around.loop(), log, state, StoreCommand.CODEC, PACE, around.random());
     service = new GroupService<>(direct, members, replica, StoreRequest.CODEC, this);
     progress = new Gate(around.loop());
+    views = new Prebuilder(state.mirror, around.loop(), builder);
     handOvers = new HandOvers(around, replica, state, this::clientOf);
     importer = new Importer(around, shard, replica, state, this::sibling);
     fence = new RenameFence(around, shard, replica, state, this::clientOf);
@@ -127,14 +131,19 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
             () -> witness == null ? heardBacklogMs : witness.backlogMs());
   }
 
-  /** Starts a member, and returns what answers its links. Call it from any thread. */
+  /**
+   * Starts a member, and returns what answers its links. Call it from any thread.
+   *
+   * @param builder the thread of its {@link Prebuilder}
+   */
   public static Service start(
       Surroundings around,
       Layout.Shard shard,
       ReplicatedLog log,
+      Executor builder,
       long heapBytes,
       ServerMemory servers) {
-    var member = new StoreMember(around, shard, log, heapBytes);
+    var member = new StoreMember(around, shard, log, builder, heapBytes);
     around.loop().execute(() -> member.join(servers));
     return member.service;
   }
@@ -144,7 +153,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     service.compareClocks(
         shard.isWitness() ? layout.directoryMembers() : layout.members(shard.witness()));
     if (shard.isWitness()) {
-      witness = new Witness(around, replica, state, progress, mintGate::backlogMs, servers);
+      witness = new Witness(around, replica, state, this::commit, progress, mintGate::backlogMs, servers);
       courier = new LockCourier(around, replica, state, this::clientOf);
     } else {
       new Follower(
@@ -158,6 +167,10 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     handOvers.start();
     restoreWatch = new RestoreWatch(around, shard, replica, state, ceiling);
     replica.start(this::progressed);
+  }
+
+  private CompletableFuture<?> commit(Page page) {
+    return views.buildAndCommit(page, it -> replica.submit(new StoreCommand.Accept(it)));
   }
 
   private void progressed() {
@@ -641,7 +654,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
 
     @Override
     public CompletableFuture<?> accept(Page page) {
-      return replica.submit(new StoreCommand.Accept(page));
+      return commit(page);
     }
 
     @Override

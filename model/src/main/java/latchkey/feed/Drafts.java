@@ -40,6 +40,10 @@ final class Drafts {
 
   private final Map<Long, Draft> drafts = new HashMap<>();
 
+  void forget() {
+    drafts.clear();
+  }
+
   /** Follows each step of the view. */
   void advance(View view) {
     drafts.keySet().retainAll(view.staged().keySet());

@@ -55,6 +55,7 @@ public final class Mirror {
 
   private @Nullable Notices notices;
   private @Nullable RecentLosses losses;
+  private @Nullable Prebuilder prebuilder;
 
   /** What its {@link #workshop} last wanted, if it has one. */
   private @Nullable Want wantedByWorkshop;
@@ -112,6 +113,14 @@ public final class Mirror {
 
   void noteIn(RecentLosses kept) {
     losses = kept;
+  }
+
+  boolean keepsLosses() {
+    return losses != null;
+  }
+
+  void takeViewsFrom(Prebuilder ahead) {
+    prebuilder = ahead;
   }
 
   /** Read it before the view: it is emptied only once the view has all that it told of. */
@@ -182,14 +191,7 @@ public final class Mirror {
 
   /** Whether these deltas show that their sender had another view at this mirror's index. */
   public boolean isContradictedBy(Page.Deltas deltas) {
-    if (deltas.chain() == Chain.UNKNOWN || index() < deltas.after() || index() > deltas.reach()) {
-      return false;
-    }
-    long chain = deltas.chain();
-    for (byte[] delta : deltas.deltas().subList(0, (int) (index() - deltas.after()))) {
-      chain = Chain.after(chain, delta);
-    }
-    return Chain.differ(chain, view.chain());
+    return deltas.contradicts(view);
   }
 
   /**
@@ -230,14 +232,7 @@ public final class Mirror {
       case Page.Deltas deltas when isContradictedBy(deltas) -> {}
       case Page.Deltas deltas -> {
         while (deltas.after() <= index() && index() < deltas.reach()) {
-          byte[] delta = deltas.deltas().get((int) (index() - deltas.after()));
-          View before = view;
-          Delta decoded = Delta.CODEC.decode(delta);
-          View.Step step = next(decoded);
-          take(step, delta);
-          if (losses != null) {
-            losses.stepped(before, decoded, step);
-          }
+          stepBy(deltas.deltas().get((int) (index() - deltas.after())));
         }
       }
       case Page.Part part -> collect(part);
@@ -253,6 +248,19 @@ public final class Mirror {
           outlook = outlook.with(more, outlined());
         }
       }
+    }
+  }
+
+  private void stepBy(byte[] delta) {
+    Prebuilder.Built built = prebuilder == null ? null : prebuilder.take(view, delta);
+    if (built == null) {
+      built = Prebuilder.Built.of(view, delta, drafts, keepsLosses());
+    } else {
+      drafts.forget();
+    }
+    moveBy(built.step(), delta);
+    if (losses != null) {
+      losses.keep(built.before(), built.losses());
     }
   }
 
@@ -274,12 +282,17 @@ public final class Mirror {
   /** Moves by the step that {@link #next} has just given for this delta. */
   public void take(View.Step step, byte[] delta) {
     View next = step.view().withChain(Chain.after(view.chain(), delta));
+    drafts.advance(next);
+    moveBy(new View.Step(next, step.marks(), step.editedDevices()), delta);
+  }
+
+  private void moveBy(View.Step step, byte[] delta) {
+    View next = step.view();
     touches.stepped(view, step);
     if (notices != null) {
       notices.stepped(view, next, step.marks(), delta);
     }
     moveTo(next);
-    drafts.advance(next);
     if (assembly != null && assembly.index <= next.index()) {
       dropImage();
     }

@@ -21,6 +21,18 @@ public sealed interface Page {
     public long reach() {
       return after + deltas.size();
     }
+
+    /** Whether these show that their sender had another view at this one's index. */
+    boolean contradicts(View view) {
+      if (chain == Chain.UNKNOWN || view.index() < after || view.index() > reach()) {
+        return false;
+      }
+      long theirs = chain;
+      for (byte[] delta : deltas.subList(0, (int) (view.index() - after))) {
+        theirs = Chain.after(theirs, delta);
+      }
+      return Chain.differ(theirs, view.chain());
+    }
   }
 
   /** One of the {@code count} parts of the image of the view at {@code index}. */

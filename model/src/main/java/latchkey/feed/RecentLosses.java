@@ -71,20 +71,17 @@ public final class RecentLosses implements Mirror.Listener {
         : Optional.of(new Losses(index, mirror.index(), mirror.view().chain(), keys.encode()));
   }
 
-  /** The mirror tells of each delta that it accepts by the method below, with its marks. */
+  /** The mirror tells of each delta that it accepts by {@link #keep}. */
   @Override
   public void stepped(View view, byte[] delta) {}
-
-  void stepped(View before, Delta delta, View.Step step) {
-    keep(before, LossFinder.of(before, delta, step));
-  }
 
   @Override
   public void jumped(View view) {
     keep(last, JumpLosses.of(last, view));
   }
 
-  private void keep(View before, @Nullable LossKeys keys) {
+  /** The mirror has just moved on from this view. The keys are null if they cannot be told. */
+  void keep(View before, @Nullable LossKeys keys) {
     answers.clear();
     if (keys == null || last.index() != before.index()) {
       kept.clear();

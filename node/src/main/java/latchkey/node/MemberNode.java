@@ -1,5 +1,6 @@
 package latchkey.node;
 
+import java.util.concurrent.Executors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -126,6 +127,8 @@ public final class MemberNode {
                 node.around,
                 config.shard(),
                 log,
+                Executors.newSingleThreadExecutor(
+                    Thread.ofPlatform().daemon().name("views").factory()),
                 Runtime.getRuntime().maxMemory(),
                 new ServersFile(
                     node.config.auditDir().resolve(".servers"), audit::expectOldFilesOf)));

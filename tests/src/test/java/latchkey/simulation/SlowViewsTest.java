@@ -105,6 +105,24 @@ class SlowViewsTest {
   }
 
   @InWorlds
+  void aWitnessThatIsSlowToBuildAnImportGoesOnWithLeasesLoginsAndMarks(long seed) {
+    begin(seed);
+    var signIn = west.signIn(DEPLOY);
+    Shell revoked = west.logIn(BACKUP, ROUTER);
+    world.witness(WEST).forEach(it -> it.machine().setSlowBuilds(Machine.HUNG));
+    server.afterEachStep(it -> assertThat(it.status().standing()).isEqualTo(Standing.CURRENT));
+
+    importDevices();
+    assertThat(east.revoke(BACKUP)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    assertThat(revoked.run(COMMAND)).isEqualTo(REVOKED);
+    assertThat(west.logIn(signIn, SWITCH).run(COMMAND)).isEqualTo(PERMITTED);
+    world.witness(WEST).forEach(it -> it.machine().setSlowBuilds(0));
+    catchUp();
+  }
+
+  @InWorlds
   void itsStatusNeverSaysCurrentWithoutAChangeThatIsDue(long seed) {
     begin(seed);
     long lock = east.lock(Subject.principal(BACKUP));

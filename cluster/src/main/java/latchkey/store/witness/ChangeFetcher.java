@@ -1,5 +1,6 @@
 package latchkey.store.witness;
 
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static latchkey.model.LeaseTimes.MISSES_FOR_A_CUT;
@@ -79,6 +80,7 @@ final class ChangeFetcher {
       Surroundings around,
       Replica<StoreCommand> replica,
       Mirror mirror,
+      Function<Page, CompletableFuture<?>> commit,
       DirectoryClient directory,
       RegionLease lease,
       Divergence divergence,
@@ -99,12 +101,11 @@ final class ChangeFetcher {
         witness.members().forEach(member -> sources.put(member, witness::fetch));
       }
     }
-    images = new ImageCheck(loop, mirror, page -> replica.submit(new StoreCommand.Accept(page)));
+    images = new ImageCheck(loop, mirror, commit);
     var crossing = new EraCrossing(mirror, directory, this::pageFrom);
     download = new Download(mirror, crossing, images::accept, localMember);
     notices =
-        new NoticeFetcher(
-            loop, mirror, directory, page -> replica.submit(new StoreCommand.Accept(page)));
+        new NoticeFetcher(loop, mirror, directory, commit);
   }
 
   Set<String> sources() {

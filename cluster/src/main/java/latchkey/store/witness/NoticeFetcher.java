@@ -31,7 +31,7 @@ final class NoticeFetcher {
   private final Loop loop;
   private final Mirror mirror;
   private final DirectoryClient directory;
-  private final Function<Page, CompletableFuture<Decision>> commit;
+  private final Function<Page, CompletableFuture<?>> commit;
 
   /** The indexes of the members that wait for a turn, in their order. */
   private final Map<String, Long> offers = new LinkedHashMap<>();
@@ -43,7 +43,7 @@ final class NoticeFetcher {
       Loop loop,
       Mirror mirror,
       DirectoryClient directory,
-      Function<Page, CompletableFuture<Decision>> commit) {
+      Function<Page, CompletableFuture<?>> commit) {
     this.loop = loop;
     this.mirror = mirror;
     this.directory = directory;
@@ -89,7 +89,7 @@ final class NoticeFetcher {
             });
   }
 
-  private CompletableFuture<Decision> commitIfNew(Page.Ahead page) {
+  private CompletableFuture<?> commitIfNew(Page.Ahead page) {
     if (page.reach() > Math.max(committingTo, mirror.known())) {
       committingTo = page.reach();
       return commit.apply(page).whenComplete((_, _) -> committingTo = 0);

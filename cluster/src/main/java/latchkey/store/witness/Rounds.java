@@ -1,5 +1,7 @@
 package latchkey.store.witness;
 
+import java.util.concurrent.CompletableFuture;
+import latchkey.feed.Page;
 import static java.util.function.Predicate.not;
 import static latchkey.model.LeaseTimes.LONG_LEASE_MS;
 import static latchkey.model.LeaseTimes.ROUND_PERIOD_MS;
@@ -99,6 +101,7 @@ final class Rounds {
       Surroundings around,
       Replica<StoreCommand> replica,
       StoreState state,
+      Function<Page, CompletableFuture<?>> commit,
       Publisher publisher,
       HandedPages handed,
       RegionLease lease,
@@ -119,7 +122,7 @@ final class Rounds {
     health = new HealthLog(loop, around.self().id());
     divergence = new Divergence(replica, state, publisher, health);
     fetcher =
-        new ChangeFetcher(around, replica, mirror, directory, lease, divergence, () -> anySilent);
+        new ChangeFetcher(around, replica, mirror, commit, directory, lease, divergence, () -> anySilent);
   }
 
   void start() {

@@ -1,5 +1,6 @@
 package latchkey.store.witness;
 
+import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static latchkey.model.LeaseTimes.COMFORTABLE_LEASE_MS;
 import static latchkey.model.LeaseTimes.LEASE_MS;
@@ -85,6 +86,7 @@ public final class Witness {
       Surroundings around,
       Replica<StoreCommand> replica,
       StoreState state,
+      Function<Page, CompletableFuture<?>> commit,
       Gate progress,
       LongSupplier ownBacklogMs,
       ServerMemory memory) {
@@ -102,7 +104,7 @@ public final class Witness {
     handed = new HandedPages(loop, replica, state);
     locksChangedAtMs = loop.monotonicMs();
     lease = new RegionLease(loop, state.mirror, this::progressed);
-    rounds = new Rounds(around, replica, state, publisher, handed, lease, progress, this::uptake);
+    rounds = new Rounds(around, replica, state, commit, publisher, handed, lease, progress, this::uptake);
     rounds.start();
     new PeersServers(around, this::inherit).start();
     pollers = new Pollers(loop, memory, FORGET_SERVER_MS);
