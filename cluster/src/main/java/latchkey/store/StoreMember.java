@@ -1,7 +1,5 @@
 package latchkey.store;
 
-import java.util.concurrent.Executor;
-import latchkey.feed.Prebuilder;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -11,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -22,6 +21,7 @@ import latchkey.consensus.ReplicatedLog;
 import latchkey.consensus.Surroundings;
 import latchkey.feed.Notice;
 import latchkey.feed.Page;
+import latchkey.feed.Prebuilder;
 import latchkey.feed.View;
 import latchkey.feed.Want;
 import latchkey.link.Identity;
@@ -106,7 +106,12 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   private long knownSeen;
   private long heardBacklogMs;
 
-  private StoreMember(Surroundings direct, Layout.Shard shard, ReplicatedLog log, Executor builder, long heapBytes) {
+  private StoreMember(
+      Surroundings direct,
+      Layout.Shard shard,
+      ReplicatedLog log,
+      Executor builder,
+      long heapBytes) {
     List<String> members = direct.layout().members(shard);
     around = direct.withDetoursThrough(members);
     this.shard = shard;
@@ -153,7 +158,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     service.compareClocks(
         shard.isWitness() ? layout.directoryMembers() : layout.members(shard.witness()));
     if (shard.isWitness()) {
-      witness = new Witness(around, replica, state, this::commit, progress, mintGate::backlogMs, servers);
+      witness =
+          new Witness(around, replica, state, this::commit, progress, mintGate::backlogMs, servers);
       courier = new LockCourier(around, replica, state, this::clientOf);
     } else {
       new Follower(

@@ -1,6 +1,5 @@
 package latchkey.node;
 
-import java.util.concurrent.Executors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -8,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import latchkey.config.DirectoryConfig;
 import latchkey.config.Endpoint;

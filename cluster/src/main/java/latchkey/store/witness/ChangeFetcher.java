@@ -1,6 +1,5 @@
 package latchkey.store.witness;
 
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static latchkey.model.LeaseTimes.MISSES_FOR_A_CUT;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import latchkey.consensus.Replica;
 import latchkey.consensus.Surroundings;
 import latchkey.directory.DirectoryClient;
@@ -104,8 +104,7 @@ final class ChangeFetcher {
     images = new ImageCheck(loop, mirror, commit);
     var crossing = new EraCrossing(mirror, directory, this::pageFrom);
     download = new Download(mirror, crossing, images::accept, localMember);
-    notices =
-        new NoticeFetcher(loop, mirror, directory, commit);
+    notices = new NoticeFetcher(loop, mirror, directory, commit);
   }
 
   Set<String> sources() {

@@ -11,7 +11,6 @@ import latchkey.consensus.Done;
 import latchkey.directory.DirectoryClient;
 import latchkey.feed.Mirror;
 import latchkey.feed.Page;
-import latchkey.model.Decision;
 import latchkey.runtime.Loop;
 import latchkey.wire.Feature;
 

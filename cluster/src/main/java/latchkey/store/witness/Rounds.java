@@ -1,7 +1,5 @@
 package latchkey.store.witness;
 
-import java.util.concurrent.CompletableFuture;
-import latchkey.feed.Page;
 import static java.util.function.Predicate.not;
 import static latchkey.model.LeaseTimes.LONG_LEASE_MS;
 import static latchkey.model.LeaseTimes.ROUND_PERIOD_MS;
@@ -10,6 +8,7 @@ import static latchkey.model.LeaseTimes.ROUND_TIMEOUT_MS;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import latchkey.consensus.Replica;
 import latchkey.consensus.Surroundings;
@@ -17,6 +16,7 @@ import latchkey.directory.Applied;
 import latchkey.directory.DirectoryClient;
 import latchkey.directory.Uptake;
 import latchkey.feed.Mirror;
+import latchkey.feed.Page;
 import latchkey.feed.Publisher;
 import latchkey.runtime.Gate;
 import latchkey.runtime.HealthLog;
@@ -122,7 +122,8 @@ final class Rounds {
     health = new HealthLog(loop, around.self().id());
     divergence = new Divergence(replica, state, publisher, health);
     fetcher =
-        new ChangeFetcher(around, replica, mirror, commit, directory, lease, divergence, () -> anySilent);
+        new ChangeFetcher(
+            around, replica, mirror, commit, directory, lease, divergence, () -> anySilent);
   }
 
   void start() {

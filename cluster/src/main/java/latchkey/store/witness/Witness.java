@@ -1,6 +1,5 @@
 package latchkey.store.witness;
 
-import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static latchkey.model.LeaseTimes.COMFORTABLE_LEASE_MS;
 import static latchkey.model.LeaseTimes.LEASE_MS;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import latchkey.consensus.Done;
 import latchkey.consensus.Replica;
@@ -104,7 +104,9 @@ public final class Witness {
     handed = new HandedPages(loop, replica, state);
     locksChangedAtMs = loop.monotonicMs();
     lease = new RegionLease(loop, state.mirror, this::progressed);
-    rounds = new Rounds(around, replica, state, commit, publisher, handed, lease, progress, this::uptake);
+    rounds =
+        new Rounds(
+            around, replica, state, commit, publisher, handed, lease, progress, this::uptake);
     rounds.start();
     new PeersServers(around, this::inherit).start();
     pollers = new Pollers(loop, memory, FORGET_SERVER_MS);

@@ -7,7 +7,10 @@ import latchkey.runtime.Loop;
 import latchkey.simulation.machine.Machine;
 import latchkey.simulation.machine.SimulatedProcess;
 
-/** The thread on which a server or a shard's leader builds its views. Each page takes as long as its machine says. */
+/**
+ * The thread on which a server or a shard's leader builds its views. Each page takes as long as its
+ * machine says.
+ */
 final class BuilderThread implements Executor {
   private static final long LOOK_MS = 50;
 

@@ -104,7 +104,8 @@ public final class Member extends Node {
                   return CompletableFuture.completedFuture("its disk");
                 },
                 StoreClient.postOf(around))
-            : StoreMember.start(around, shard, log, new BuilderThread(process()), heapBytes, servers);
+            : StoreMember.start(
+                around, shard, log, new BuilderThread(process()), heapBytes, servers);
     process().serve(service);
     var asServer = new Identity("probe", Identity.Kind.SERVER, region().label(), Level.NEWEST);
     Link direct = (_, _, request, _) -> service.handle(asServer, request);
