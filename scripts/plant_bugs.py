@@ -45,6 +45,16 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
             "",
         )
     ],
+    "a-dead-server-goes-on-watching": [
+        ("store/witness/Witness", "it.getValue().atMs() >= sinceMs", "true")
+    ],
+    "only-watchers-take-deposits": [
+        (
+            "server/login/Depositor",
+            "WHILE_OTHERS_WATCH_MS = 30_000",
+            "WHILE_OTHERS_WATCH_MS = 3_000_000",
+        )
+    ],
     "snapshot-drops-deposits": [
         (
             "store/tokens/Deposits",
@@ -407,6 +417,8 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
 
 # These need a record, a delay or a fault that the random runs seldom or never have.
 SCENARIOS = {
+    "a-dead-server-goes-on-watching": "DepositsTest",
+    "only-watchers-take-deposits": "DepositsTest",
     "a-prebuilt-view-fits-any-delta": "feed.PrebuilderTest",
     "a-prebuilt-view-fits-any-view": "feed.PrebuilderTest",
     "a-long-lease-needs-no-witness": "IsolatedServerTest",

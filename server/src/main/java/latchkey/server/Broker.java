@@ -342,6 +342,11 @@ public final class Broker {
     return core.loop.call(core.witness::report);
   }
 
+  /** Whether this server is one of those that watch this shard of its region. */
+  public boolean watches(Layout.Shard shard) {
+    return core.depositors.watches(shard);
+  }
+
   /** What any directory or store member says of itself. */
   public CompletableFuture<MemberStatus> describe(String member) {
     return core.loop.call(() -> core.directory.describe(member));
@@ -535,7 +540,7 @@ public final class Broker {
       servers.renewed();
       opening.renewed();
       reporting.accept(renewal);
-      core.depositors.of(layout().witnessOf(region())).heardOfOldest(renewal.oldestDepositMs());
+      core.depositors.renewed(renewal);
     }
 
     @Override

@@ -71,6 +71,35 @@ class DepositsTest {
   }
 
   @InWorlds
+  void twoOfManyServersWatchEachShardAndOthersTakeTheirPlace(long seed) {
+    var world = withManyServersInTheWestAlone(seed);
+    List<Server> watchers = watchersOfTheRoutersHome(world);
+    assertThat(watchers).hasSize(2);
+
+    Server dead = logInAndDieBeforeWriting(world);
+    watchers.stream().filter(it -> it != dead).forEach(Server::kill);
+    world.runFor(ofSeconds(7));
+
+    assertRecoveredOnce(world, dead);
+  }
+
+  @InWorlds
+  void aDepositOutlastsWatchersThatCannotWrite(long seed) {
+    var world = withManyServersInTheWestAlone(seed);
+    Server dead = logInAndDieBeforeWriting(world);
+    world.servers(WEST).forEach(it -> it.audit().become(State.FAILING));
+    world.runFor(ofSeconds(5));
+
+    List<Server> watchers = watchersOfTheRoutersHome(world);
+    world.servers(WEST).stream()
+        .filter(it -> it != dead && !watchers.contains(it))
+        .forEach(it -> it.audit().become(State.WORKING));
+    world.runFor(ofSeconds(130));
+
+    assertRecoveredOnce(world, dead);
+  }
+
+  @InWorlds
   void aDepositOutlastsEveryAuditLogsTrouble(long seed) {
     var world = remembering(seed);
     Server dead = logInAndDieBeforeWriting(world);
@@ -213,6 +242,22 @@ class DepositsTest {
     var world = World.threeRegions(seed);
     world.servers().forEach(server -> server.audit().remember());
     return world;
+  }
+
+  private static World withManyServersInTheWestAlone(long seed) {
+    var world = World.threeRegions(seed);
+    world.addServers(WEST, 7);
+    world.servers().forEach(server -> server.audit().remember());
+    world.servers().stream().filter(it -> it.region() != WEST).forEach(Server::kill);
+    world.runFor(ofSeconds(2));
+    return world;
+  }
+
+  private static List<Server> watchersOfTheRoutersHome(World world) {
+    var home = world.layout().homeOf(ROUTER);
+    return world.servers(WEST).stream()
+        .filter(it -> it.isReady() && it.broker().watches(home))
+        .toList();
   }
 
   private static Server logInAndDieBeforeWriting(World world) {

@@ -36,6 +36,8 @@ import latchkey.wire.Since;
  *     yet. They may stand in for the deltas
  * @param ceilingMs the witness's own ceiling, which no follower may exceed. 0 below level 7
  * @param othersAreWell whether most of the region's other servers could take the follower's devices
+ * @param unwatchedShards a bit for each shard of the region, by its number, that other servers
+ *     watch in the follower's place. See {@link Watchers}
  */
 public record Renewal(
     long markIndex,
@@ -56,7 +58,8 @@ public record Renewal(
     @Since(6) List<Page.Outlined> outlines,
     @Since(7) Optional<Losses> losses,
     @Since(7) long ceilingMs,
-    @Since(7) boolean othersAreWell) {
+    @Since(7) boolean othersAreWell,
+    @Since(7) int unwatchedShards) {
   /** The lower of the witness's ceiling and this one. */
   public long ceilingWithin(long ownMs) {
     return ceilingMs > 0 ? Math.min(ownMs, ceilingMs) : ownMs;

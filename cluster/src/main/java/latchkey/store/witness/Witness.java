@@ -62,6 +62,7 @@ public final class Witness {
   private final RecentLosses losses;
   private final RegionLease lease;
   private final Rounds rounds;
+  private final Watchers watchers;
   public final Pollers pollers;
   public final HandedPages handed;
   private final Guesses guesses = new Guesses();
@@ -101,6 +102,8 @@ public final class Witness {
     pages = new PageReplies(loop);
     losses = RecentLosses.of(state.mirror);
     news = new Gate(loop);
+    int ownRegion = around.layout().indexOf(region);
+    watchers = new Watchers(this::liveServers, () -> around.layout().shardsIn(ownRegion));
     handed = new HandedPages(loop, replica, state);
     locksChangedAtMs = loop.monotonicMs();
     lease = new RegionLease(loop, state.mirror, this::progressed);
@@ -194,7 +197,16 @@ public final class Witness {
         outlinesFor(poll),
         lost,
         ceilingMs,
-        strain.mostOthersAreWell(caller, loop.monotonicMs()));
+        strain.mostOthersAreWell(caller, loop.monotonicMs()),
+        watchers.unwatchedBy(caller.id(), loop.monotonicMs()));
+  }
+
+  private List<String> liveServers() {
+    long sinceMs = loop.monotonicMs() - RegionReport.Server.SILENT_MS;
+    return servers.entrySet().stream()
+        .filter(it -> it.getValue().atMs() >= sinceMs)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private static long heldBy(StoreRequest.Poll poll) {

@@ -40,6 +40,9 @@ public final class Depositor {
   private static final long OVERDUE_MS = 3000;
   private static final long ASK_MS = 1000;
 
+  /** Up to twice this. Its watchers may be unable to reach it, or to write. */
+  private static final long WHILE_OTHERS_WATCH_MS = 30_000;
+
   /** For another region's shard, which needs this server only if it has none of its own. */
   private static final long FROM_AFAR_MS = 15_000;
 
@@ -69,6 +72,7 @@ public final class Depositor {
 
   // These belong to the loop.
   private boolean started;
+  private boolean watched = true;
   private boolean asking;
   private boolean correcting;
   private Loop.Timer ask = () -> {};
@@ -92,11 +96,12 @@ public final class Depositor {
   }
 
   /** Only the first call does anything. */
-  void start() {
+  void start(boolean watches) {
     if (started) {
       return;
     }
     started = true;
+    watched = watches;
     // The first question to a far shard also opens the ways to it, which no command has time for.
     ask = core.loop.schedule(near ? ASK_MS : FIRST_FROM_AFAR_MS, this::askNow);
   }
@@ -105,8 +110,16 @@ public final class Depositor {
    * Takes the shard's own word on its oldest deposit. While that keeps coming, the shard is asked
    * only when one is overdue. Call it on the loop.
    */
-  public void heardOfOldest(long ageMs) {
-    if (ageMs <= OVERDUE_MS - ASK_MS) {
+  void heardOfOldest(long ageMs) {
+    if (watched && ageMs <= OVERDUE_MS - ASK_MS) {
+      askLater();
+    }
+  }
+
+  /** Whether this server is one of those that watch the shard. Call it on the loop. */
+  void setWatched(boolean watches) {
+    if (watched != watches) {
+      watched = watches;
       askLater();
     }
   }
@@ -114,7 +127,13 @@ public final class Depositor {
   private void askLater() {
     ask.cancel();
     isDue = false;
-    ask = core.loop.schedule(near ? ASK_MS : gapFromAfarMs(), this::askNow);
+    ask = core.loop.schedule(near ? gapMs() : gapFromAfarMs(), this::askNow);
+  }
+
+  private long gapMs() {
+    return watched
+        ? ASK_MS
+        : WHILE_OTHERS_WATCH_MS + core.around.random().nextLong(WHILE_OTHERS_WATCH_MS);
   }
 
   /** The ways to a far shard should open soon after a first lease, or a heal. */

@@ -3,20 +3,22 @@ package latchkey.server.metrics;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import latchkey.audit.ClusterSearch;
 import latchkey.consensus.MemberStatus;
 import latchkey.model.Standing;
+import latchkey.model.layout.Layout;
 import latchkey.runtime.Loop;
 import latchkey.runtime.Series;
 import latchkey.server.Broker;
 
 /**
- * Members have no HTTP port, so each server speaks for those of its region.
+ * Members have no HTTP port, so each server speaks for those that it watches. The watchers of a
+ * region's first shard also speak for its directory member, and say whether it can save.
  *
  * <p>The histograms take one figure from each member in each period, and not one for each entry. A
  * right password makes an entry and a wrong one does not, so their number must stay private.
@@ -33,22 +35,23 @@ public final class MemberMetrics {
   private final Set<String> withoutCopies = ConcurrentHashMap.newKeySet();
   private final Histogram commits;
   private final Histogram syncs;
+  private final String region;
+  private volatile List<String> watched;
   private volatile boolean canSave = true;
   private long periodsInCut;
 
   private MemberMetrics(
-      PrometheusRegistry metrics,
-      Broker broker,
-      UpkeepMetrics upkeeps,
-      Supplier<List<String>> members) {
+      PrometheusRegistry metrics, Broker broker, UpkeepMetrics upkeeps, String region) {
     this.upkeeps = upkeeps;
     this.broker = broker;
+    this.region = region;
+    watched = membersToWatch();
     Series.gauges(
         metrics,
         "latchkey_member_state",
         "1 for the state that a member of this region is in.",
         gauge -> {
-          for (String member : members.get()) {
+          for (String member : watched) {
             String present = states.get(member);
             STATES.forEach(state -> gauge.call(state.equals(present) ? 1 : 0, member, state));
           }
@@ -59,13 +62,17 @@ public final class MemberMetrics {
         metrics,
         "latchkey_member_unwell",
         "1 while a member of this region answers, but is unwell or behind its group.",
-        gauge -> members.get().forEach(member -> gauge.call(isUnwell(member) ? 1 : 0, member)),
+        gauge -> watched.forEach(member -> gauge.call(isUnwell(member) ? 1 : 0, member)),
         "member");
-    Series.gauge(
+    Series.gauges(
         metrics,
         "latchkey_cannot_revoke",
         "1 while the directory commits nothing for this server, so that no revocation is saved.",
-        () -> canSave ? 0 : 1);
+        gauge -> {
+          if (watched.contains(Layout.directoryMember(region))) {
+            gauge.call(canSave ? 0 : 1);
+          }
+        });
     commits =
         Series.seconds(
             metrics,
@@ -78,8 +85,8 @@ public final class MemberMetrics {
             "latchkey_member_sync_seconds",
             "The slowest write to a member's log in each 5 s.",
             "member");
-    members.get().forEach(commits::initLabelValues);
-    members.get().forEach(syncs::initLabelValues);
+    watched.forEach(commits::initLabelValues);
+    watched.forEach(syncs::initLabelValues);
   }
 
   public static void register(
@@ -89,12 +96,35 @@ public final class MemberMetrics {
       UpkeepMetrics upkeeps,
       Loop loop,
       String region) {
-    Supplier<List<String>> members = () -> broker.layout().membersIn(region);
-    var all = new MemberMetrics(metrics, broker, upkeeps, members);
-    loop.every(MemberStatus.WINDOW_MS, () -> members.get().forEach(all::ask));
-    loop.every(
-        MemberStatus.WINDOW_MS, () -> members.get().forEach(it -> all.askForCopies(it, audit)));
-    loop.every(MemberStatus.WINDOW_MS, all::askDirectory);
+    var all = new MemberMetrics(metrics, broker, upkeeps, region);
+    loop.every(MemberStatus.WINDOW_MS, () -> all.askAll(audit));
+  }
+
+  private List<String> membersToWatch() {
+    Layout layout = broker.layout();
+    var members = new ArrayList<String>();
+    for (Layout.Shard shard : layout.shards()) {
+      if (shard.region() == layout.indexOf(region) && broker.watches(shard)) {
+        if (shard.isWitness()) {
+          members.add(Layout.directoryMember(region));
+        }
+        members.addAll(layout.members(shard));
+      }
+    }
+    return List.copyOf(members);
+  }
+
+  private void askAll(ClusterSearch audit) {
+    watched = membersToWatch();
+    upkeeps.keepOnly(watched);
+    states.keySet().retainAll(watched);
+    for (String member : watched) {
+      ask(member);
+      askForCopies(member, audit);
+    }
+    if (watched.contains(Layout.directoryMember(region))) {
+      askDirectory();
+    }
   }
 
   /** A region that is cut can seldom save, and each question then costs a long search. */
@@ -120,7 +150,6 @@ public final class MemberMetrics {
   }
 
   private void ask(String member) {
-
     broker
         .describe(member)
         .whenComplete(

@@ -2,6 +2,7 @@ package latchkey.server.metrics;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -34,6 +35,10 @@ public final class UpkeepMetrics {
 
   void heard(String member, Upkeep upkeep) {
     members.put(member, upkeep);
+  }
+
+  void keepOnly(List<String> watched) {
+    members.keySet().retainAll(watched);
   }
 
   private void forEach(BiConsumer<String, Upkeep> action) {

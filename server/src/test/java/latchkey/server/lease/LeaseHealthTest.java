@@ -81,7 +81,8 @@ class LeaseHealthTest {
             List.of(),
             Optional.empty(),
             0,
-            false),
+            false,
+            0),
         loop.monotonicMs());
     health.renewed();
   }

@@ -151,6 +151,15 @@ public final class World {
     runUntil(() -> servers.stream().allMatch(all -> all.view().index() >= population.index()));
   }
 
+  /** Starts more servers in a region that serves, and waits until they do. */
+  public void addServers(Region region, int count) {
+    for (int i = 0; i < count; i++) {
+      servers.add(new Server(this, region.label() + "-server-" + servers(region).size(), region));
+      servers.getLast().start();
+    }
+    awaitServing();
+  }
+
   public Scheduler scheduler() {
     return scheduler;
   }
