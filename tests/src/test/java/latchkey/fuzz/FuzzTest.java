@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import latchkey.audit.disk.JournalFuzzer;
+import latchkey.cli.imports.ImportFuzzer;
 import latchkey.feed.ImageFuzzer;
 import latchkey.link.FrameFuzzer;
 import latchkey.model.UpstreamServerFuzzer;
@@ -48,7 +49,8 @@ class FuzzTest {
         MessageFuzzer.class,
         ImageFuzzer.class,
         JournalFuzzer.class,
-        SnapshotFuzzer.class
+        SnapshotFuzzer.class,
+        ImportFuzzer.class
       })
   void noInputBreaksAParser(Class<? extends Target> target) throws Exception {
     Path corpus = corpusOf(target.getConstructor().newInstance());

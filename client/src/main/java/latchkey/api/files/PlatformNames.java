@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Knows platforms by the names that inventories and automation tools give them. */
-final class PlatformNames {
+public final class PlatformNames {
   private record Known(String platform, Pattern words) {}
 
   private static final Pattern BETWEEN_WORDS = Pattern.compile("[^a-z0-9]+");
@@ -40,7 +40,7 @@ final class PlatformNames {
   private PlatformNames() {}
 
   /** Empty if the text names no platform, or more than one. */
-  static Optional<String> platformOf(String text) {
+  public static Optional<String> platformOf(String text) {
     String words = words(text);
     List<String> named =
         KNOWN.stream().filter(it -> it.words().matcher(words).find()).map(Known::platform).toList();
