@@ -43,8 +43,20 @@ public final class Commands {
     return new TidyLine().parts(line, grammar);
   }
 
+  /** The line as one part, or as none if it can never be permitted. */
+  public static List<Part> whole(CharSequence line) {
+    String sent = line.length() > MAX_LENGTH ? "" : asSent(line);
+    return sent.isEmpty() || sent.chars().anyMatch(Commands::isControl)
+        ? List.of()
+        : List.of(Part.of(sent));
+  }
+
+  private static boolean isControl(int letter) {
+    return Character.isISOControl(letter) || letter == 0x2028 || letter == 0x2029;
+  }
+
   /** With single spaces and without its {@code <cr>}, but otherwise as the device sent it. */
-  public static String asSent(CharSequence line) {
+  private static String asSent(CharSequence line) {
     return TidyLine.tidied(ArgumentLists.plain(line.toString()));
   }
 

@@ -187,11 +187,10 @@ public final class Rights {
 
   /** For a verbatim role the line is its own only part, and has no other spellings. */
   private boolean lets(CompiledRole role, CharSequence line, List<Part> parts, Hearing hearing) {
-    if (!role.role().verbatim() || parts.isEmpty()) {
+    if (!role.role().verbatim()) {
       return role.permits(line, parts, profile.grammar(), hearing);
     }
-    var whole = new Part(Commands.asSent(line), List.of());
-    return role.permits("", List.of(whole), profile.grammar(), hearing);
+    return role.permits("", Commands.whole(line), profile.grammar(), hearing);
   }
 
   private List<Part> partsOf(CharSequence command, Hearing hearing) {
