@@ -21,6 +21,8 @@ final class CsvTable {
   private static final Pattern TYPE =
       Pattern.compile("(?is): *(string|subnets|boolean|integer|enumeration|date|required)\\b.*");
 
+  private static final Pattern PADDING = Pattern.compile("^[\\h\\v]++|(?<![\\h\\v])[\\h\\v]++$");
+
   record Row(Place place, List<String> cells) {
     /** Empty for a column that the table lacks. */
     String cell(int column) {
@@ -115,7 +117,7 @@ final class CsvTable {
     int line = about;
     while (parser.nextToken() == JsonToken.VALUE_STRING) {
       line = cells.isEmpty() ? parser.currentTokenLocation().getLineNr() : line;
-      cells.add(parser.getString().replace('\u00a0', ' ').strip());
+      cells.add(PADDING.matcher(parser.getString()).replaceAll(""));
     }
     return new Row(new Place(file.name(), line), cells);
   }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import latchkey.api.Slugs;
 import latchkey.cli.imports.CsvTable.Row;
 import latchkey.model.Names;
 import latchkey.model.Prefix;
@@ -38,6 +39,7 @@ final class IseDevices {
   private final Translation out;
   private final Devices devices;
   private final Map<String, Place> declaredGroups = new LinkedHashMap<>();
+  private final Set<String> namedGroups = new HashSet<>();
   private final Set<String> usedGroups = new HashSet<>();
 
   IseDevices(Choices choices, Translation out) {
@@ -71,7 +73,7 @@ final class IseDevices {
   void declareGroup(Place place, String path) {
     List<String> levels = split(path, "#");
     if (levels.size() > ABOVE_GROUPS) {
-      declaredGroups.put(labelOf(levels), place);
+      declaredGroups.put(labelOf(place, levels), place);
     }
   }
 
@@ -106,6 +108,9 @@ final class IseDevices {
     }
     List<List<String>> paths =
         split(row.cell(columns.groups()), "\\|").stream().map(it -> split(it, "#")).toList();
+    if (paths.stream().anyMatch(it -> it.size() < ABOVE_GROUPS)) {
+      throw place.fault("A group is written like Location#All Locations#Asia.");
+    }
     List<String> groups = groupsOf(place, paths);
     List<String> locations = levelsOf(paths, true);
     List<String> kinds =
@@ -159,7 +164,7 @@ final class IseDevices {
           out.gap(place, "Only this device's first %d groups fit.".formatted(Names.MAX_GROUPS));
           break;
         }
-        groups.add(labelOf(path.subList(0, depth)));
+        groups.add(labelOf(place, path.subList(0, depth)));
       }
     }
     usedGroups.addAll(groups);
@@ -178,12 +183,16 @@ final class IseDevices {
     return levels;
   }
 
-  private String labelOf(List<String> path) {
+  private String labelOf(Place place, List<String> path) {
     String name = path.getFirst() + "." + String.join(".", path.subList(ABOVE_GROUPS, path.size()));
-    return out.label("group " + String.join("#", path), name);
+    String label = out.label("group " + String.join("#", path), name);
+    if (namedGroups.add(label) && !label.equals(Slugs.of(name))) {
+      out.gap(place, "Another group has the same letters, so this one is " + label + ".");
+    }
+    return label;
   }
 
   private static List<String> split(String text, String separator) {
-    return Stream.of(text.split(separator)).map(String::strip).filter(it -> !it.isEmpty()).toList();
+    return Stream.of(text.replace('\u00a0', ' ').split(separator)).map(String::strip).filter(it -> !it.isEmpty()).toList();
   }
 }

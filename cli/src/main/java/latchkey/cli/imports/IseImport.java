@@ -22,6 +22,9 @@ public final class IseImport {
   private static final Pattern LINE =
       Pattern.compile("(?i)(" + GRANT + ")(?::([^:]+)(?::(.*?))?| (\\S+)(?: (.*?))?);?");
 
+  private static final String EVERY_RECORDS =
+      "id|name|description|link|label|dependson|provider|lifecycle";
+
   private final Translation out = new Translation();
   private final Choices choices;
   private final IseDevices devices;
@@ -61,7 +64,7 @@ public final class IseImport {
       devices.readDevices(table);
     } else if (table.column("isroot") >= 0) {
       devices.readGroups(table);
-    } else if (table.column("command(s|list).*") >= 0) {
+    } else if (table.column("command(s|list).*") >= 0 && table.columns("grant|arg.*").isEmpty()) {
       int name = table.column("name");
       int rest = table.column("(permit|.*unmatched).*");
       int commands = table.column("command(s|list).*");
@@ -154,7 +157,9 @@ public final class IseImport {
 
   private void addCommandSet(Tree set) {
     List<Line> lines =
-        set.items("commands", "commandlist")
+        set.withOnly(EVERY_RECORDS + "|permitunmatched|commands")
+            .items("commands", "commandlist")
+            .map(it -> it.withOnly("grant|command|arguments"))
             .map(
                 it ->
                     new Line(
@@ -174,6 +179,7 @@ public final class IseImport {
   private void addProfile(Tree profile) {
     List<Shell.Pair> pairs =
         profile
+            .withOnly(EVERY_RECORDS + "|sessionattributes")
             .items("sessionattributes", "sessionattributelist")
             .map(
                 it ->

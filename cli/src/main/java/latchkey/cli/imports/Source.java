@@ -10,7 +10,8 @@ public record Source(String name, String text) {
   /** In UTF-8, or in UTF-16 with a byte order mark. */
   public static Source of(String name, byte[] bytes) {
     boolean wide = bytes.length > 0 && (bytes[0] & 0xfe) == 0xfe;
-    return new Source(name, new String(bytes, wide ? UTF_16 : UTF_8).replaceFirst("^\uFEFF", ""));
+    String text = new String(bytes, wide ? UTF_16 : UTF_8);
+    return new Source(name, text.replaceFirst("^\uFEFF", "").replaceAll("\r\n?", "\n"));
   }
 
   static String readable(String value, Place place) {

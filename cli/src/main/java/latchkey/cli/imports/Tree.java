@@ -64,6 +64,14 @@ record Tree(Place place, String key, @Nullable String text, List<Tree> children)
     return all(name).findAny().isPresent();
   }
 
+  /** A field that is not known may narrow what the others say, or be one of them misspelt. */
+  Tree withOnly(String names) {
+    if (!children.stream().allMatch(it -> it.key.matches(names))) {
+      throw new UntranslatableException("it has a field that is not known");
+    }
+    return this;
+  }
+
   /** The items of a list, which the API wraps in one more field. */
   Stream<Tree> items(String name, String wrapper) {
     return all(name)
