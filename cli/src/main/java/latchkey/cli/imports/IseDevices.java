@@ -193,6 +193,9 @@ final class IseDevices {
   }
 
   private static List<String> split(String text, String separator) {
-    return Stream.of(text.replace('\u00a0', ' ').split(separator)).map(String::strip).filter(it -> !it.isEmpty()).toList();
+    return Stream.of(text.replace('\u00a0', ' ').split(separator))
+        .map(String::strip)
+        .filter(it -> !it.isEmpty())
+        .toList();
   }
 }
