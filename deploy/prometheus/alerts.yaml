@@ -137,6 +137,12 @@ groups:
         annotations:
           summary: "The audit disk of {{ $labels.instance }} is full, failing or slow."
 
+      - alert: LatchkeyAuditFileDamaged
+        expr: max by (process) (latchkey_audit_damaged_files) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.process }} has found a damaged audit file. Its disk is failing, or somebody changed the file."
+
       - alert: LatchkeyEventsUnrecorded
         expr: increase(latchkey_audit_unrecorded_total[10m]) > 0
         labels: {severity: critical}

@@ -36,7 +36,7 @@ class ArchitectureTest {
           "store",
           "audit",
           "audit.columns",
-          "audit.disk",
+          "audit.disk", "audit.proof",
           "server",
           "server.audit",
           "server.metrics",

@@ -16,6 +16,7 @@ tests:
       - {series: 'latchkey_cannot_revoke{instance="a"}', values: 0 1x5}
       - {series: 'latchkey_state{instance="c",region="central",state="current"}', values: 1x6}
       - {series: 'latchkey_local_locks{instance="c"}', values: 1x6}
+      - {series: 'latchkey_audit_damaged_files{instance="a",process="n"}', values: 0 1x5}
       - {series: 'latchkey_member_unwell{instance="a",member="n"}', values: 0 1x5}
       - {series: 'latchkey_export_lag_seconds{instance="a",sink="kafka"}', values: 290+60x6}
     promql_expr_test:
@@ -32,6 +33,7 @@ tests:
           - {labels: '{alertname="LatchkeyDirectoryWaitsWithNoMajority"}', value: 1}
           - {labels: '{alertname="LatchkeyMemberUnreachable"}', value: 1}
           - {labels: '{alertname="LatchkeyExportBehind"}', value: 1}
+          - {labels: '{alertname="LatchkeyAuditFileDamaged"}', value: 1}
           - {labels: '{alertname="LatchkeyTokenReuse"}', value: 1}
           - {labels: '{alertname="LatchkeyDisconnectFailed"}', value: 1}
 

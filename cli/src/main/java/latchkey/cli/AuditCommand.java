@@ -33,7 +33,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** {@code latchkey audit}. */
 @Command(
     description = "Search the audit records of the whole cluster, in time order.",
-    subcommands = {AuditCatCommand.class},
+    subcommands = {AuditCatCommand.class, AuditVerifyCommand.class},
     footer = {
       "%nA time T is 2027-01-05T22:00:00Z, 2027-01-05T23:00+01:00, a day in UTC such as",
       "2027-01-05, or a time ago such as 12h.",
@@ -42,7 +42,8 @@ import tools.jackson.databind.json.JsonMapper;
     })
 final class AuditCommand implements Callable<Integer> {
   private static final int INCOMPLETE = 4;
-  private static final Set<String> UNLISTED = Set.of("v", "time", "server", "event", "run", "seq");
+  private static final Set<String> UNLISTED =
+      Set.of("v", "time", "server", "event", "run", "seq", "signed", "signature", "certificate");
   private static final Pattern NEEDS_NO_QUOTES = Pattern.compile("[\\w.:@+/-]+");
 
   static final class Time implements ITypeConverter<Instant> {

@@ -28,6 +28,7 @@ public record AuditQuery(
           "authorize",
           "backup",
           "change",
+"checkpoint",
           "close_line",
           "close_name",
           "disconnect",

@@ -3,6 +3,7 @@ package latchkey.link;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.Key;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
@@ -31,21 +32,40 @@ public record CertifiedKey(List<X509Certificate> chain, PrivateKey key) {
   /** Fails unless the key is the certificate's, and that is valid now. */
   public void checkUsable() throws GeneralSecurityException {
     certificate().checkValidity();
-    var signature =
-        Signature.getInstance(
-            switch (key.getAlgorithm()) {
-              case "RSA", "RSASSA-PSS" -> "SHA256withRSA";
-              case "EC" -> "SHA256withECDSA";
-              default -> key.getAlgorithm();
-            });
-    signature.initSign(key);
-    signature.update(certificate().getEncoded());
-    byte[] signed = signature.sign();
-    signature.initVerify(certificate().getPublicKey());
-    signature.update(certificate().getEncoded());
-    if (!signature.verify(signed)) {
+    byte[] text = certificate().getEncoded();
+    if (!hasSigned(certificate(), text, sign(text))) {
       throw new GeneralSecurityException("the key does not belong to the certificate");
     }
+  }
+
+  /** With SHA-256, where the kind of key leaves a choice. */
+  public byte[] sign(byte[] text) throws GeneralSecurityException {
+    Signature signature = signatureFor(key);
+    signature.initSign(key);
+    signature.update(text);
+    return signature.sign();
+  }
+
+  public static boolean hasSigned(X509Certificate signer, byte[] text, byte[] signed)
+      throws GeneralSecurityException {
+    Signature signature = signatureFor(signer.getPublicKey());
+    signature.initVerify(signer.getPublicKey());
+    signature.update(text);
+    return signature.verify(signed);
+  }
+
+  /** The id of the process that a certificate for the link names. */
+  public static String processIn(X509Certificate certificate) throws GeneralSecurityException {
+    return IdentityName.in(certificate).id();
+  }
+
+  private static Signature signatureFor(Key key) throws GeneralSecurityException {
+    return Signature.getInstance(
+        switch (key.getAlgorithm()) {
+          case "RSA", "RSASSA-PSS" -> "SHA256withRSA";
+          case "EC" -> "SHA256withECDSA";
+          default -> key.getAlgorithm();
+        });
   }
 
   @Override

@@ -52,6 +52,7 @@ public final class Credentials {
   private volatile CheckedChains checked = CheckedChains.NONE;
 
   private record Contexts(
+      CertifiedKey own,
       Expiry expiry,
       X509TrustManager trust,
       SslContext listening,
@@ -128,6 +129,7 @@ public final class Credentials {
       diallers.put(lane, finish(builder, ofDiallers, lane));
     }
     return new Contexts(
+        own,
         Expiry.of("link", own.chain()).orSooner(Expiry.of("authority", authorities)),
         full,
         finish(Tls.accepting(own).clientAuth(ClientAuth.REQUIRE), full, Lane.values()),
@@ -147,6 +149,11 @@ public final class Credentials {
 
   public Identity identity() {
     return identity;
+  }
+
+  /** As it was last renewed. */
+  public CertifiedKey own() {
+    return contexts.own();
   }
 
   /** The first among its own certificate and the authorities'. */

@@ -1,5 +1,8 @@
 package latchkey.link;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntSupplier;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.net.InetSocketAddress;
@@ -16,6 +19,7 @@ public final class TlsLink implements Link, AutoCloseable {
   private final NettyLoop loop;
   private final Credentials credentials;
   private final AddressBook book;
+private final List<IntSupplier> damage = new CopyOnWriteArrayList<>();
   private final Function<String, @Nullable InetSocketAddress> addresses;
   private final Map<Destination, Peer> peers = new ConcurrentHashMap<>();
   private final Map<String, Integer> levels = new ConcurrentHashMap<>();
@@ -98,8 +102,11 @@ public final class TlsLink implements Link, AutoCloseable {
 
   @Override
   public Optional<Upkeep> upkeep() {
-    return Optional.of(new Upkeep(book.unresolved(), credentials.expiry()));
-  }
+    int damaged = damage.stream().mapToInt(IntSupplier::getAsInt).sum();
+    return Optional.of(new Upkeep(book.unresolved(), credentials.expiry(), List.of(), damaged)); }
+
+  /** From now on, {@link #upkeep} counts these damaged audit files too. */
+  public void reportDamage(IntSupplier files) { damage.add(files); }
 
   @Override
   public void close() {

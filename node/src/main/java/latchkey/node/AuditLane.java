@@ -1,5 +1,10 @@
 package latchkey.node;
 
+import latchkey.audit.disk.Space;
+import latchkey.audit.disk.Shelf;
+import java.nio.file.Path;
+import java.util.concurrent.ForkJoinPool;
+import latchkey.audit.proof.Signer;
 import java.util.function.LongSupplier;
 import latchkey.audit.Channel;
 import latchkey.audit.Copies;
@@ -30,7 +35,18 @@ final class AuditLane {
     return new Channel(direct.loop(), link, direct.level());
   }
 
-  /** Not started yet. */
+  static Signer signer(Node node) {
+    return new Signer(node.credentials::own, node.around.level()::get, node.config.settings().auditRetention(), ForkJoinPool.commonPool());
+  }
+
+  /** A shelf that the process owns, and whose damaged files it reports. */
+  static Shelf shelf(Node node, Path folder, long maxFileBytes) {
+    Shelf shelf = node.own(new Shelf(folder, maxFileBytes, Space.sampled()));
+    node.link.reportDamage(shelf::damagedFiles);
+    return shelf;
+  }
+
+/** Not started yet. */
   static Copies copies(
       Node node,
       LongSupplier groupTimeMs,

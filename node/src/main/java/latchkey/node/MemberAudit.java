@@ -79,7 +79,8 @@ final class MemberAudit {
     try (var writer =
         new AuditWriter(
             node.id(), Platforms.NONE, log.loop(), log.shelf()::keep, () -> Health.Room.OK, null)) {
-      recordIn(writer, event, operator, details);
+      writer.signWith(AuditLane.signer(node));
+recordIn(writer, event, operator, details);
     } catch (IOException | CompletionException e) {
       String why =
           "cannot write the audit log in " + node.config.auditDir() + ": " + e.getMessage();
@@ -107,7 +108,7 @@ final class MemberAudit {
   void holdCopies(LinkListener listener, Path runDir, BooleanSupplier leads) {
     Path dir = node.config.auditDir().resolve("copies");
     Channel lane = AuditLane.open(node, "audit-watch");
-    Shelf shelf = node.own(new Shelf(dir, FILE_BYTES, Space.sampled()));
+    Shelf shelf = AuditLane.shelf(node, dir, FILE_BYTES);
     shelf.siftWith(Remasking.OF_COMMANDS);
     Copies copies = AuditLane.copies(node, () -> timeMs, lane, lane, shelf, true);
     var holds = new Holds(dir, copies.claims());
@@ -155,7 +156,7 @@ final class MemberAudit {
   private synchronized Own own() {
     if (own == null) {
       Channel lane = AuditLane.open(node, "audit-own");
-      Shelf shelf = node.own(new Shelf(node.config.auditDir(), FILE_BYTES, Space.sampled()));
+      Shelf shelf = AuditLane.shelf(node, node.config.auditDir(), FILE_BYTES);
       shelf.start(new Keeping());
       AuditLane.copies(node, () -> timeMs, lane, lane, shelf, false).start();
       own = new Own(shelf, lane.loop());

@@ -78,7 +78,7 @@ final class ServerAudit implements Trail, Retention {
     Zstandard.load();
     boolean blank = Files.notExists(dir.resolve(Shelf.LIVE_FILE));
     lane = AuditLane.open(node, "audit-watch");
-    shelf = node.own(new Shelf(dir, (long) options.auditFileMib() << 20, Space.sampled()));
+    shelf = AuditLane.shelf(node, dir, (long) options.auditFileMib() << 20);
     try {
       shelf.open();
     } catch (IOException e) {
@@ -112,6 +112,7 @@ final class ServerAudit implements Trail, Retention {
                 () -> copies.health().room(),
                 syslog));
     writer.stampWith(this::nowMs);
+writer.signWith(AuditLane.signer(node));
     search =
         new ClusterSearch(node.around.layouts(), AuditLane.openForSearches(node, "audit-search"));
     inquiry = new ClusterSearch(node.around.layouts(), lane);

@@ -30,7 +30,9 @@ final class Catalogue {
   /** Long enough for the records of a file that cannot be read to be copied again. */
   private static final long RETRY_NS = SECONDS.toNanos(30);
 
-  private final Path folder;
+  private static final String DAMAGED = ".damaged";
+
+private final Path folder; private volatile int damagedFiles;
   private Volume live;
 
   /** By file name, and so from the oldest. */
@@ -150,7 +152,10 @@ final class Catalogue {
         || numbering;
   }
 
-  synchronized boolean hasUnreadableFiles() {
+  /** As of the last {@link #refresh}. */
+int damagedFiles() { return damagedFiles; }
+
+synchronized boolean hasUnreadableFiles() {
     return !failedAtNs.isEmpty();
   }
 
@@ -233,7 +238,7 @@ final class Catalogue {
   private static void putAside(Path path, String why) {
     LOG.error("{} is damaged, and is renamed: {}", path, why);
     try {
-      Files.move(path, Path.of(path + "." + System.currentTimeMillis() + ".damaged"));
+      Files.move(path, Path.of(path + "." + System.currentTimeMillis() + DAMAGED));
     } catch (IOException e) {
       LOG.warn("Cannot rename {}: {}", path, e.toString());
     }
@@ -296,12 +301,10 @@ final class Catalogue {
   }
 
   private Set<Path> list() throws IOException {
-    try (Stream<Path> files = Files.list(folder)) {
-      return new TreeSet<>(
-          files
-              .filter(it -> FileNumbers.isNumbered(it) || Piece.namesSegment(nameOf(it)))
-              .toList());
-    }
+    List<Path> all;
+    try (Stream<Path> files = Files.list(folder)) { all = files.toList(); }
+    damagedFiles = (int) all.stream().filter(it -> nameOf(it).endsWith(DAMAGED)).count();
+    return new TreeSet<>(all.stream().filter(it -> FileNumbers.isNumbered(it) || Piece.namesSegment(nameOf(it))).toList());
   }
 
   private static String nameOf(Path file) {

@@ -109,7 +109,10 @@ public final class Shelf implements Holder, Closeable {
     this.masking = masking;
   }
 
-  /** See {@link Priority#runBriefly}. */
+  /** How many files that were put aside as damaged are still in the folder. */
+public int damagedFiles() { return catalogue.damagedFiles(); }
+
+/** See {@link Priority#runBriefly}. */
   public void writeBriefly() {
     writer.execute(Priority::runBriefly);
   }

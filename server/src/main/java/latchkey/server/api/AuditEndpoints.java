@@ -1,5 +1,6 @@
 package latchkey.server.api;
 
+import latchkey.audit.proof.Checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import java.time.DateTimeException;
@@ -188,7 +189,7 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
             .lines()
             .lines()
             .map(remasking::apply)
-            .map(it -> seesLocks ? it : asItsCallerHeard(it));
+            .map(it -> seesLocks ? it : Checkpoint.withheld(asItsCallerHeard(it)));
     if (filter.keepsAll()) {
       return new Page(lines.toList(), found.through());
     }

@@ -1,5 +1,9 @@
 package latchkey.server.audit;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import latchkey.audit.proof.Signer;
+import latchkey.audit.proof.Notary;
+import latchkey.audit.proof.Checkpoint;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -38,8 +42,9 @@ public final class AuditWriter implements Audit, Closeable {
   /** About what a record takes besides its values. */
   private static final int OVERHEAD_BYTES = 256;
 
-  private final String server;
-  private final Platforms platforms;
+private static final long LAST_CHECKPOINT_PATIENCE_MS = 1500;
+
+  private final String server; private final Loop loop; private final Platforms platforms;
   private final JsonLines lines;
   private final Destination destination;
   private final Supplier<Health.Room> room;
@@ -53,6 +58,7 @@ public final class AuditWriter implements Audit, Closeable {
   private final LongAdder turnedAway = new LongAdder();
   private final LongAdder suppressed = new LongAdder();
   private volatile LongSupplier clock = System::currentTimeMillis;
+private volatile @Nullable Notary notary;
 
   /**
    * @param syslog a collector that gets a copy of each record. It is closed with this writer
@@ -64,7 +70,7 @@ public final class AuditWriter implements Audit, Closeable {
       Destination destination,
       Supplier<Health.Room> room,
       @Nullable Syslog syslog) {
-    this.server = server;
+    this.server = server; this.loop = loop;
     this.platforms = platforms;
     lines = new JsonLines(server, syslog);
     this.destination = destination;
@@ -85,7 +91,12 @@ public final class AuditWriter implements Audit, Closeable {
     this.clock = clock;
   }
 
-  /** From now on, says every few seconds how many strangers' records were only counted. */
+  /** Call it before the first record, and after {@link #stampWith}. */
+  public void signWith(Signer signer) {
+    notary = new Notary(server, lines.run(), loop, signer, clock, this::writeCheckpoint);
+  }
+
+/** From now on, says every few seconds how many strangers' records were only counted. */
   public void reportStrangers(Loop loop) {
     loop.every(
         Strangers.PERIOD_MS,
@@ -172,6 +183,10 @@ public final class AuditWriter implements Audit, Closeable {
   public void close() throws IOException {
     try (var _ = syslog) {
       commit.close();
+      Notary signing = notary;
+      if (signing != null) {
+        loop.call(() -> signing.close().handle((_, _) -> true)).completeOnTimeout(false, LAST_CHECKPOINT_PATIENCE_MS, MILLISECONDS).join();
+      }
     }
   }
 
@@ -232,7 +247,31 @@ public final class AuditWriter implements Audit, Closeable {
   }
 
   private CompletableFuture<?> write(List<Tray> trays) {
-    return destination.keep(lines.format(trays), trays.stream().anyMatch(tray -> tray.isVital));
+    Notary signing = notary;
+    if (signing != null) {
+      signing.open();
+    }
+    Notary.Written written = keep(trays, trays.stream().anyMatch(tray -> tray.isVital));
+    if (signing != null) {
+      signing.wrote(written);
+    }
+    return written.kept();
+  }
+
+  private Notary.Written writeCheckpoint(String[] fields) {
+    var draft = new Draft(server, platforms, OVERHEAD_BYTES);
+    draft.begin(clock.getAsLong(), Checkpoint.EVENT, null);
+    for (int i = 1; i < fields.length; i += 2) {
+      draft.word(fields[i - 1], fields[i]);
+    }
+    var tray = new Tray();
+    tray.add(draft);
+    return keep(List.of(tray), true);
+  }
+
+  private Notary.Written keep(List<Tray> trays, boolean vital) {
+    Batch batch = lines.format(trays);
+    return new Notary.Written(batch, completedFuture(batch).thenCompose(it -> destination.keep(it, vital)));
   }
 
   private static String deviceIn(String[] fields) {

@@ -41,6 +41,10 @@ final class JsonLines implements Tray.Reader {
     this.syslog = syslog;
   }
 
+  String run() {
+    return run;
+  }
+
   Batch format(List<Tray> trays) {
     out = out.length > MAX_KEPT_BYTES ? new byte[0] : out;
     length = 0;

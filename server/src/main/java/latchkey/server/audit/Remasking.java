@@ -1,5 +1,6 @@
 package latchkey.server.audit;
 
+import latchkey.audit.proof.Checkpoint;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.List;
@@ -116,7 +117,7 @@ public final class Remasking {
   }
 
   private static String masked(String name, String quoted, Supplier<Grammar> grammar) {
-    if (OWN.contains(name)) {
+    if (OWN.contains(name) || Checkpoint.FIELDS.contains(name)) {
       return quoted;
     }
     try {
