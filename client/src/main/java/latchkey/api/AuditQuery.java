@@ -28,7 +28,7 @@ public record AuditQuery(
           "authorize",
           "backup",
           "change",
-"checkpoint",
+          "checkpoint",
           "close_line",
           "close_name",
           "disconnect",

@@ -1,16 +1,16 @@
 package latchkey.link;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.IntSupplier;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import latchkey.wire.Level;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ public final class TlsLink implements Link, AutoCloseable {
   private final NettyLoop loop;
   private final Credentials credentials;
   private final AddressBook book;
-private final List<IntSupplier> damage = new CopyOnWriteArrayList<>();
+  private final List<IntSupplier> damage = new CopyOnWriteArrayList<>();
   private final Function<String, @Nullable InetSocketAddress> addresses;
   private final Map<Destination, Peer> peers = new ConcurrentHashMap<>();
   private final Map<String, Integer> levels = new ConcurrentHashMap<>();
@@ -103,10 +103,13 @@ private final List<IntSupplier> damage = new CopyOnWriteArrayList<>();
   @Override
   public Optional<Upkeep> upkeep() {
     int damaged = damage.stream().mapToInt(IntSupplier::getAsInt).sum();
-    return Optional.of(new Upkeep(book.unresolved(), credentials.expiry(), List.of(), damaged)); }
+    return Optional.of(new Upkeep(book.unresolved(), credentials.expiry(), List.of(), damaged));
+  }
 
   /** From now on, {@link #upkeep} counts these damaged audit files too. */
-  public void reportDamage(IntSupplier files) { damage.add(files); }
+  public void reportDamage(IntSupplier files) {
+    damage.add(files);
+  }
 
   @Override
   public void close() {

@@ -13,7 +13,11 @@ import latchkey.wire.Since;
  * @param lifetimes its settings that all processes must share, each as {@code NAME=VALUE}
  * @param damagedAuditFiles those that it has put aside, and that are still there
  */
-public record Upkeep(List<String> unresolved, Expiry expiry, @Since(7) List<String> lifetimes, @Since(7) int damagedAuditFiles) {
+public record Upkeep(
+    List<String> unresolved,
+    Expiry expiry,
+    @Since(7) List<String> lifetimes,
+    @Since(7) int damagedAuditFiles) {
   public Upkeep(List<String> unresolved, Expiry expiry) {
     this(unresolved, expiry, List.of(), 0);
   }
@@ -38,9 +42,12 @@ public record Upkeep(List<String> unresolved, Expiry expiry, @Since(7) List<Stri
       warnings.add(unresolved.size() + " names do not resolve, such as " + unresolved.getFirst());
     }
     if (damagedAuditFiles > 0) {
-      warnings.add("damaged audit files: " + damagedAuditFiles + ". See its log, and move its *.damaged away");
+      warnings.add(
+          "damaged audit files: "
+              + damagedAuditFiles
+              + ". See its log, and move its *.damaged away");
     }
-expiry.warning(nowMs).ifPresent(warnings::add);
+    expiry.warning(nowMs).ifPresent(warnings::add);
     return warnings;
   }
 }

@@ -1,14 +1,14 @@
 package latchkey.node;
 
-import latchkey.audit.disk.Space;
-import latchkey.audit.disk.Shelf;
 import java.nio.file.Path;
 import java.util.concurrent.ForkJoinPool;
-import latchkey.audit.proof.Signer;
 import java.util.function.LongSupplier;
 import latchkey.audit.Channel;
 import latchkey.audit.Copies;
 import latchkey.audit.Holder;
+import latchkey.audit.disk.Shelf;
+import latchkey.audit.disk.Space;
+import latchkey.audit.proof.Signer;
 import latchkey.consensus.Detours;
 import latchkey.link.Link;
 import latchkey.link.NettyLoop;
@@ -36,7 +36,11 @@ final class AuditLane {
   }
 
   static Signer signer(Node node) {
-    return new Signer(node.credentials::own, node.around.level()::get, node.config.settings().auditRetention(), ForkJoinPool.commonPool());
+    return new Signer(
+        node.credentials::own,
+        node.around.level()::get,
+        node.config.settings().auditRetention(),
+        ForkJoinPool.commonPool());
   }
 
   /** A shelf that the process owns, and whose damaged files it reports. */
@@ -46,7 +50,7 @@ final class AuditLane {
     return shelf;
   }
 
-/** Not started yet. */
+  /** Not started yet. */
   static Copies copies(
       Node node,
       LongSupplier groupTimeMs,

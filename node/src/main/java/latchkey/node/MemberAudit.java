@@ -22,7 +22,6 @@ import latchkey.audit.Ranges;
 import latchkey.audit.disk.Holds;
 import latchkey.audit.disk.Retention;
 import latchkey.audit.disk.Shelf;
-import latchkey.audit.disk.Space;
 import latchkey.audit.disk.WritersFiles;
 import latchkey.link.LinkListener;
 import latchkey.link.NettyLoop;
@@ -80,7 +79,7 @@ final class MemberAudit {
         new AuditWriter(
             node.id(), Platforms.NONE, log.loop(), log.shelf()::keep, () -> Health.Room.OK, null)) {
       writer.signWith(AuditLane.signer(node));
-recordIn(writer, event, operator, details);
+      recordIn(writer, event, operator, details);
     } catch (IOException | CompletionException e) {
       String why =
           "cannot write the audit log in " + node.config.auditDir() + ": " + e.getMessage();

@@ -26,7 +26,6 @@ import latchkey.audit.Trail;
 import latchkey.audit.disk.LastTime;
 import latchkey.audit.disk.Retention;
 import latchkey.audit.disk.Shelf;
-import latchkey.audit.disk.Space;
 import latchkey.audit.disk.Zstandard;
 import latchkey.config.ServerOptions;
 import latchkey.consensus.GroupTime;
@@ -112,7 +111,7 @@ final class ServerAudit implements Trail, Retention {
                 () -> copies.health().room(),
                 syslog));
     writer.stampWith(this::nowMs);
-writer.signWith(AuditLane.signer(node));
+    writer.signWith(AuditLane.signer(node));
     search =
         new ClusterSearch(node.around.layouts(), AuditLane.openForSearches(node, "audit-search"));
     inquiry = new ClusterSearch(node.around.layouts(), lane);

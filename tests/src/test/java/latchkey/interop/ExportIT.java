@@ -1,7 +1,5 @@
 package latchkey.interop;
 
-import latchkey.cli.Launcher;
-import latchkey.audit.proof.Checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -22,6 +20,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import latchkey.audit.Stored;
+import latchkey.audit.proof.Checkpoint;
+import latchkey.cli.Launcher;
 import latchkey.export.Certificates;
 import latchkey.lab.Folders;
 import latchkey.lab.Lab;
@@ -97,32 +97,51 @@ class ExportIT {
 
   /** Two servers have crashed, one has lost its disk, and old files are on members only. */
   private void proveWithWhatRsyslogGot() throws Exception {
-    Path kept = Files.write(dir.resolve("checkpoints.jsonl"), rsyslog.records().stream().filter(Checkpoint::isClaimedBy).toList());
+    Path kept =
+        Files.write(
+            dir.resolve("checkpoints.jsonl"),
+            rsyslog.records().stream().filter(Checkpoint::isClaimedBy).toList());
     Files.copy(Path.of(lab.file().ca()), dir.resolve("ca.pem"));
     String manual = Files.readString(Path.of("docs/proving.md"));
     int start = manual.indexOf("line=$(tail");
     String script = manual.substring(start, manual.indexOf("```", start));
     var shell = new ProcessBuilder("sh", "-ec", script).directory(dir.toFile());
-    assertThat(Launcher.resultOf(shell.redirectErrorStream(true).start()).output()).isEqualTo("signer.pem: OK\nVerified OK\n");
+    assertThat(Launcher.resultOf(shell.redirectErrorStream(true).start()).output())
+        .isEqualTo("signer.pem: OK\nVerified OK\n");
 
     String device = fleet.device("west-linux-0").name();
     account("west", 1);
     Path live = lab.auditDir("west-server-0").resolve("audit.jsonl");
-    Patience.await(TestFleet.PATIENCE, () -> Checkpoint.isClaimedBy(lastLineOf(live)), () -> "the last record is not signed");
+    Patience.await(
+        TestFleet.PATIENCE,
+        () -> Checkpoint.isClaimedBy(lastLineOf(live)),
+        () -> "the last record is not signed");
     Patience.sleep(Duration.ofSeconds(2)); // In case that one was on its way already.
     lab.kill(List.of("west-server-0"), false);
     Object[] verify = {"audit", "verify", "--checkpoints", kept, "--lab", dir.resolve("lab")};
     Launcher.Result sound = Launcher.run(dir, verify);
     assertThat(sound.status()).as(sound.output()).isZero();
 
-    Stored last = Stored.parseAll(Files.readString(live)).stream().filter(it -> it.field("device").equals(device)).toList().getLast();
-    Files.writeString(live, Files.readString(live).replace(last.json(), last.json().replace("job-1", "job-2")));
+    Stored last =
+        Stored.parseAll(Files.readString(live)).stream()
+            .filter(it -> it.field("device").equals(device))
+            .toList()
+            .getLast();
+    Files.writeString(
+        live, Files.readString(live).replace(last.json(), last.json().replace("job-1", "job-2")));
     Launcher.Result changed = Launcher.run(dir, verify);
     assertThat(changed.status()).isOne();
-    assertThat(changed.output()).startsWith("changed   west-server-0/%s/%d: in %s".formatted(last.run(), last.seq(), live));
+    assertThat(changed.output())
+        .startsWith("changed   west-server-0/%s/%d: in %s".formatted(last.run(), last.seq(), live));
 
     lab.start(List.of("west-server-0"));
-    Patience.await(TestFleet.PATIENCE, () -> fleet.metrics(lab.file().region("west").servers().getFirst()).contains("latchkey_audit_damaged_files{process=\"west-server-0\"} 1"), () -> "the damage is not reported");
+    Patience.await(
+        TestFleet.PATIENCE,
+        () ->
+            fleet
+                .metrics(lab.file().region("west").servers().getFirst())
+                .contains("latchkey_audit_damaged_files{process=\"west-server-0\"} 1"),
+        () -> "the damage is not reported");
   }
 
   private static String lastLineOf(Path file) {
@@ -133,7 +152,7 @@ class ExportIT {
     }
   }
 
-/** {@code early} were delivered long before their server was destroyed with its cursors. */
+  /** {@code early} were delivered long before their server was destroyed with its cursors. */
   private void check(List<String> records, Set<String> early) throws IOException {
     List<String> found =
         records.stream()

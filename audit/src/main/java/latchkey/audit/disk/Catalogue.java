@@ -32,7 +32,8 @@ final class Catalogue {
 
   private static final String DAMAGED = ".damaged";
 
-private final Path folder; private volatile int damagedFiles;
+  private final Path folder;
+  private volatile int damagedFiles;
   private Volume live;
 
   /** By file name, and so from the oldest. */
@@ -153,9 +154,11 @@ private final Path folder; private volatile int damagedFiles;
   }
 
   /** As of the last {@link #refresh}. */
-int damagedFiles() { return damagedFiles; }
+  int damagedFiles() {
+    return damagedFiles;
+  }
 
-synchronized boolean hasUnreadableFiles() {
+  synchronized boolean hasUnreadableFiles() {
     return !failedAtNs.isEmpty();
   }
 
@@ -302,9 +305,14 @@ synchronized boolean hasUnreadableFiles() {
 
   private Set<Path> list() throws IOException {
     List<Path> all;
-    try (Stream<Path> files = Files.list(folder)) { all = files.toList(); }
+    try (Stream<Path> files = Files.list(folder)) {
+      all = files.toList();
+    }
     damagedFiles = (int) all.stream().filter(it -> nameOf(it).endsWith(DAMAGED)).count();
-    return new TreeSet<>(all.stream().filter(it -> FileNumbers.isNumbered(it) || Piece.namesSegment(nameOf(it))).toList());
+    return new TreeSet<>(
+        all.stream()
+            .filter(it -> FileNumbers.isNumbered(it) || Piece.namesSegment(nameOf(it)))
+            .toList());
   }
 
   private static String nameOf(Path file) {

@@ -110,9 +110,11 @@ public final class Shelf implements Holder, Closeable {
   }
 
   /** How many files that were put aside as damaged are still in the folder. */
-public int damagedFiles() { return catalogue.damagedFiles(); }
+  public int damagedFiles() {
+    return catalogue.damagedFiles();
+  }
 
-/** See {@link Priority#runBriefly}. */
+  /** See {@link Priority#runBriefly}. */
   public void writeBriefly() {
     writer.execute(Priority::runBriefly);
   }

@@ -55,7 +55,9 @@ public final class Notary {
   private long nextSeq = 1;
   private boolean hasOpened;
   private boolean hasClosed;
-  private boolean lookIsDue; private long wroteAtMs; private long earlyTurnsUsedUntilMs;
+  private boolean lookIsDue;
+  private long wroteAtMs;
+  private long earlyTurnsUsedUntilMs;
 
   /** Whether a record that was kept is not signed yet, and since when by either clock. */
   private boolean hasNews;
@@ -78,7 +80,8 @@ public final class Notary {
     this.loop = loop;
     this.signer = signer;
     this.clock = clock;
-    this.log = log; earlyTurnsUsedUntilMs = loop.monotonicMs();
+    this.log = log;
+    earlyTurnsUsedUntilMs = loop.monotonicMs();
     long nowMs = clock.getAsLong();
     last =
         new Statement(server, run, 1, List.of(), "", nowMs, nowMs, nowMs, 0, retentionMs(), false);
@@ -95,7 +98,8 @@ public final class Notary {
 
   /** Call it with each batch, once that is on its way. The loop then has time for earlier ones. */
   public void wrote(Written written) {
-    wroteAtMs = nowMs(); unhashed.add(new Unhashed(written, false));
+    wroteAtMs = nowMs();
+    unhashed.add(new Unhashed(written, false));
     hashSettled();
     lookSoon(LOOK_GAP_MS);
   }
@@ -126,7 +130,8 @@ public final class Notary {
       sign(false);
     }
     if ((hasNews || !unhashed.isEmpty()) && !hasClosed) {
-      long earliestMs = Math.min(dueMs(), earlyTurnsUsedUntilMs - EARLY_TURNS * LONGEST_UNSIGNED_MS);
+      long earliestMs =
+          Math.min(dueMs(), earlyTurnsUsedUntilMs - EARLY_TURNS * LONGEST_UNSIGNED_MS);
       lookSoon(hasNews ? Math.max(LOOK_GAP_MS, earliestMs - nowMs()) : LOOK_GAP_MS);
     }
   }
@@ -136,7 +141,9 @@ public final class Notary {
   }
 
   private boolean takesAnEarlyTurn() {
-    boolean takes = nowMs() - wroteAtMs >= LOOK_GAP_MS && earlyTurnsUsedUntilMs - nowMs() <= EARLY_TURNS * LONGEST_UNSIGNED_MS;
+    boolean takes =
+        nowMs() - wroteAtMs >= LOOK_GAP_MS
+            && earlyTurnsUsedUntilMs - nowMs() <= EARLY_TURNS * LONGEST_UNSIGNED_MS;
     if (takes) {
       earlyTurnsUsedUntilMs = Math.max(earlyTurnsUsedUntilMs, nowMs()) + LONGEST_UNSIGNED_MS;
     }

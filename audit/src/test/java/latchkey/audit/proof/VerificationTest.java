@@ -209,7 +209,8 @@ class VerificationTest {
     assertThat(lines).filteredOn(Checkpoint::isClaimedBy).hasSizeBetween(60, 160);
   }
 
-@Test void anotherAuthoritysSignaturesProveNothing() throws IOException {
+  @Test
+  void anotherAuthoritysSignaturesProveNothing() throws IOException {
     key = Authority.create("test").issue(SERVER);
     new Run("a").write(10).stop();
     assertThat(verify(_ -> {}))

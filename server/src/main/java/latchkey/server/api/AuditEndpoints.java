@@ -1,6 +1,5 @@
 package latchkey.server.api;
 
-import latchkey.audit.proof.Checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import java.time.DateTimeException;
@@ -25,6 +24,7 @@ import latchkey.audit.Landmark;
 import latchkey.audit.Place;
 import latchkey.audit.Search;
 import latchkey.audit.Stored;
+import latchkey.audit.proof.Checkpoint;
 import latchkey.model.Names;
 import latchkey.model.Refused;
 import latchkey.model.credentials.SignIn;

@@ -1,11 +1,8 @@
 package latchkey.server.audit;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import latchkey.audit.proof.Signer;
-import latchkey.audit.proof.Notary;
-import latchkey.audit.proof.Checkpoint;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -17,6 +14,9 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import latchkey.audit.Batch;
 import latchkey.audit.Health;
+import latchkey.audit.proof.Checkpoint;
+import latchkey.audit.proof.Notary;
+import latchkey.audit.proof.Signer;
 import latchkey.model.commands.Grammar;
 import latchkey.runtime.Loop;
 import latchkey.server.Audit;
@@ -42,9 +42,11 @@ public final class AuditWriter implements Audit, Closeable {
   /** About what a record takes besides its values. */
   private static final int OVERHEAD_BYTES = 256;
 
-private static final long LAST_CHECKPOINT_PATIENCE_MS = 1500;
+  private static final long LAST_CHECKPOINT_PATIENCE_MS = 1500;
 
-  private final String server; private final Loop loop; private final Platforms platforms;
+  private final String server;
+  private final Loop loop;
+  private final Platforms platforms;
   private final JsonLines lines;
   private final Destination destination;
   private final Supplier<Health.Room> room;
@@ -58,7 +60,7 @@ private static final long LAST_CHECKPOINT_PATIENCE_MS = 1500;
   private final LongAdder turnedAway = new LongAdder();
   private final LongAdder suppressed = new LongAdder();
   private volatile LongSupplier clock = System::currentTimeMillis;
-private volatile @Nullable Notary notary;
+  private volatile @Nullable Notary notary;
 
   /**
    * @param syslog a collector that gets a copy of each record. It is closed with this writer
@@ -70,7 +72,8 @@ private volatile @Nullable Notary notary;
       Destination destination,
       Supplier<Health.Room> room,
       @Nullable Syslog syslog) {
-    this.server = server; this.loop = loop;
+    this.server = server;
+    this.loop = loop;
     this.platforms = platforms;
     lines = new JsonLines(server, syslog);
     this.destination = destination;
@@ -96,7 +99,7 @@ private volatile @Nullable Notary notary;
     notary = new Notary(server, lines.run(), loop, signer, clock, this::writeCheckpoint);
   }
 
-/** From now on, says every few seconds how many strangers' records were only counted. */
+  /** From now on, says every few seconds how many strangers' records were only counted. */
   public void reportStrangers(Loop loop) {
     loop.every(
         Strangers.PERIOD_MS,
@@ -185,7 +188,9 @@ private volatile @Nullable Notary notary;
       commit.close();
       Notary signing = notary;
       if (signing != null) {
-        loop.call(() -> signing.close().handle((_, _) -> true)).completeOnTimeout(false, LAST_CHECKPOINT_PATIENCE_MS, MILLISECONDS).join();
+        loop.call(() -> signing.close().handle((_, _) -> true))
+            .completeOnTimeout(false, LAST_CHECKPOINT_PATIENCE_MS, MILLISECONDS)
+            .join();
       }
     }
   }
@@ -271,7 +276,8 @@ private volatile @Nullable Notary notary;
 
   private Notary.Written keep(List<Tray> trays, boolean vital) {
     Batch batch = lines.format(trays);
-    return new Notary.Written(batch, completedFuture(batch).thenCompose(it -> destination.keep(it, vital)));
+    return new Notary.Written(
+        batch, completedFuture(batch).thenCompose(it -> destination.keep(it, vital)));
   }
 
   private static String deviceIn(String[] fields) {

@@ -28,7 +28,7 @@ final class Inbox {
 
   /** The tray for the next record. */
   Tray open() {
-    
+
     Tray last = waiting.peekLast();
     if (last == null || last.bytes >= Tray.FULL_BYTES) {
       last = spare.isEmpty() ? new Tray() : spare.pop();

@@ -1,6 +1,5 @@
 package latchkey.server.audit;
 
-import latchkey.audit.proof.Checkpoint;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.stream.Stream;
 import latchkey.audit.Batch;
 import latchkey.audit.Sifter;
 import latchkey.audit.Stored;
+import latchkey.audit.proof.Checkpoint;
 import latchkey.model.commands.Grammar;
 import latchkey.wire.Release;
 import tools.jackson.core.JacksonException;
