@@ -17,6 +17,7 @@ sealed interface AuditRequest {
   Codec<Holding> HOLDING = Codec.of(Holding.class);
   Codec<Dispelled> DISPELLED = Codec.of(Dispelled.class);
   Codec<Sighting> SIGHTING = Codec.of(Sighting.class);
+Codec<Listed> LISTED = Codec.of(Listed.class); Codec<Counted> COUNTED = Codec.of(Counted.class);
 
   /** Up to this level no request states its own, and all are written alike. */
   int UNLABELLED = 3;
@@ -78,5 +79,15 @@ sealed interface AuditRequest {
   @Since(3)
   record Dispel(Doubt doubt) implements AuditRequest {}
 
+  /** The reply is a {@link Listed}. */
+  @Since(7)
+  record ListFiles(Census census) implements AuditRequest {}
+
+  /** The reply is a {@link Counted}. */
+  @Since(7)
+  record Count(Census census, Ranges wanted) implements AuditRequest {}
+
   record Dispelled(boolean yes) {}
+
+  record Listed(List<Ranges> files) {}
 }

@@ -1,5 +1,8 @@
 package latchkey.audit;
 
+import latchkey.wire.Feature;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,7 +30,29 @@ public record ClusterSearch(Supplier<Layout> layouts, Channel channel) {
     return channel.loop().call(() -> searchRegions(search, skipped));
   }
 
-  private CompletableFuture<Answer> searchRegions(Search search, Set<String> skipped) {
+  /**
+   * Counts each record of the census once, and gives the regions whose records may be missing. It
+   * needs {@link Feature#AUDIT_COLUMNS}. It fails only if the reader throws, which stops it.
+   *
+   * @param threads run the reader, with several tallies at once
+   */
+  public CompletableFuture<List<String>> tally(Census census, Consumer<Tally> reader, Executor threads) {
+    // A search that finds nothing still waits for the newest records, and knows whom it can spare.
+    var nothing = new Search(List.of(), Place.before(0), 0, 1);
+    return search(nothing, Set.of()).thenComposeAsync(answer -> {
+      var doubted = new TreeSet<>(answer.unanswered());
+      var parts = new ArrayList<CompletableFuture<?>>();
+      for (Layout.Region region : layouts.get().regions()) {
+        List<RemoteHolder> members = membersIn(region.name()).stream().filter(it -> !answer.silent().contains(it.id())).toList();
+        parts.add(new RegionCensus(channel, census, reader, threads).run(members).thenAccept(whole -> {
+          if (!whole) { doubted.add(region.name()); }
+        }));
+      }
+      return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> List.copyOf(doubted));
+    }, channel.loop());
+  }
+
+private CompletableFuture<Answer> searchRegions(Search search, Set<String> skipped) {
     var results = new Results(search.limit());
     var silent = new TreeSet<String>();
     var complete = new LinkedHashMap<String, CompletableFuture<Boolean>>();

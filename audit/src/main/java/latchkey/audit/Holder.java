@@ -23,6 +23,20 @@ public interface Holder {
 
   CompletableFuture<Found> search(Search search);
 
+  /** Sets of records that are each quick to count together, and have all those of the period. */
+  default CompletableFuture<List<Ranges>> filesOf(Census census) {
+    return stock().thenApply(stock -> List.of(stock.held()));
+  }
+
+  /** Counts some of the wanted records, or none if it holds none of them. */
+  default CompletableFuture<Counted> count(Census census, Ranges wanted) {
+    return read(wanted).thenApply(batch -> {
+      var counter = new Counter(census, Sifter.Masking.UNKNOWN);
+      batch.records().stream().distinct().forEach(counter::add);
+      return counter.end(batch.ranges());
+    });
+  }
+
   /** Starts a segment of the batches that are kept here from now on. */
   Packer pack(String segment);
 

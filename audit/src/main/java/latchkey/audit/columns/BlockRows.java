@@ -1,5 +1,10 @@
 package latchkey.audit.columns;
 
+import org.jspecify.annotations.Nullable;
+import static java.util.stream.Collectors.joining;
+import java.util.stream.IntStream;
+import java.util.function.IntUnaryOperator;
+import latchkey.audit.Counter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -81,7 +86,48 @@ final class BlockRows {
     rows.and(block.rowsWith(Column.COMMAND, passing));
   }
 
-  private void keepForms(Predicate<Form> test) throws IOException {
+  /** It asks the counter once about each distinct piece. */
+  void countIn(Counter counter) throws IOException {
+    Form[] forms = block.forms();
+    char[] formOf = block.indexes(Column.FORM);
+    char[] lineOf = block.indexes(Column.LINE);
+    char[] commandOf = block.indexes(Column.COMMAND);
+    Pieces lineText = block.pieces(Column.LINE);
+    Pieces commandText = block.pieces(Column.COMMAND);
+    long[] times = block.times();
+    int[] outcomes = Arrays.stream(forms).mapToInt(it -> counter.outcomeOf(it.field("outcome"))).toArray();
+    var lines = new Integer[lineText.count()];
+    var commands = new Integer[commandText.count()];
+    for (int row = 0, nextLine = 0, nextCommand = 0; row < formOf.length; row++) {
+      int linePieces = forms[formOf[row]].counts()[Column.LINE.number];
+      int commandPieces = forms[formOf[row]].counts()[Column.COMMAND.number];
+      if (commandPieces > 0 && rows.get(row)) {
+        int line = linePieces == 1 ? known(lines, lineOf[nextLine], it -> counter.lineOf(lineText.get(it)))
+            : counter.lineOf(joined(lineText, lineOf, nextLine, linePieces));
+        if (line != Counter.UNWANTED) {
+          int command = known(commands, commandOf[nextCommand], it -> counter.commandOf(commandText.get(it)));
+          counter.add(line, command, outcomes[formOf[row]], times[row]);
+        }
+      }
+      nextLine += linePieces;
+      nextCommand += commandPieces;
+    }
+  }
+
+  private static int known(@Nullable Integer[] answers, int index, IntUnaryOperator ask) {
+    Integer answer = answers[index];
+    if (answer == null) {
+      answer = ask.applyAsInt(index);
+      answers[index] = answer;
+    }
+    return answer;
+  }
+
+  private static String joined(Pieces pieces, char[] indexes, int from, int count) {
+    return IntStream.range(from, from + count).mapToObj(at -> pieces.get(indexes[at])).collect(joining());
+  }
+
+private void keepForms(Predicate<Form> test) throws IOException {
     Form[] forms = block.forms();
     var passing = new BitSet();
     for (int i = 0; i < forms.length; i++) {

@@ -1,5 +1,6 @@
 package latchkey.audit.columns;
 
+import latchkey.audit.Counter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -66,7 +67,16 @@ public final class Selection {
     return OptionalLong.of(endMs);
   }
 
-  public byte[] lines() throws IOException {
+  /** Counts those that its census takes. */
+  public void countIn(Counter counter) throws IOException {
+    keepPeriod(counter.census().sinceMs(), counter.census().untilMs());
+    keep(counter.sifter());
+    for (BlockRows block : left()) {
+      block.countIn(counter);
+    }
+  }
+
+public byte[] lines() throws IOException {
     return firstLines(Integer.MAX_VALUE);
   }
 
@@ -123,7 +133,7 @@ public final class Selection {
     return turns;
   }
 
-  private int count() {
+  public int count() {
     return blocks.stream().mapToInt(it -> it.rows.cardinality()).sum();
   }
 

@@ -1,5 +1,7 @@
 package latchkey.audit.disk;
 
+import latchkey.audit.Counted;
+import latchkey.audit.Census;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -74,7 +76,8 @@ public final class Shelf implements Holder, Closeable {
   private final ExecutorService searchers = bounded(2, Priority.lowered(threads("search")));
   private final ExecutorService scanners =
       Executors.newFixedThreadPool(SCANNERS, Priority.lowered(threads("scan")));
-  private final ExecutorService packer =
+  private final ExecutorService counters = bounded(SCANNERS, Priority.lowered(threads("count")));
+private final ExecutorService packer =
       Executors.newSingleThreadExecutor(Priority.lowered(threads("pack")));
   private final ScheduledThreadPoolExecutor tidier =
       new ScheduledThreadPoolExecutor(1, Priority.lowered(threads("tidy")));
@@ -232,11 +235,21 @@ public final class Shelf implements Holder, Closeable {
         });
   }
 
-  /** Waits for what is queued to be written, unless the disk hangs. */
+  @Override
+  public CompletableFuture<List<Ranges>> filesOf(Census census) {
+    return onceLoaded(reader, new Counting(catalogue, census)::files);
+  }
+
+  @Override
+  public CompletableFuture<Counted> count(Census census, Ranges wanted) {
+    return onceLoaded(counters, () -> new Counting(catalogue, census).count(wanted, masking));
+  }
+
+/** Waits for what is queued to be written, unless the disk hangs. */
   @Override
   public void close() throws IOException {
     packer.shutdownNow();
-    List.of(tidier, reader, searchers, scanners, indexer, writer, segmentWriters)
+    List.of(tidier, reader, searchers, scanners, counters, indexer, writer, segmentWriters)
         .forEach(ExecutorService::shutdown);
     try {
       if (writer.awaitTermination(CLOSE_PATIENCE_MS, MILLISECONDS)) {

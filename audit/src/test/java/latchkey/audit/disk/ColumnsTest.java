@@ -1,5 +1,10 @@
 package latchkey.audit.disk;
 
+import java.util.Locale;
+import java.util.HashMap;
+import latchkey.audit.Tally;
+import latchkey.audit.Counted;
+import latchkey.audit.Census;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -135,8 +140,37 @@ class ColumnsTest {
     }
   }
 
-  @Test
-  void anExporterGetsEachWantedRecordOnceInSmallBatches() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {LINES, COLUMNS})
+  void aCensusCountsEachWantedCommandOnce(String sample) throws Exception {
+    long sinceMs = VariedRecords.START_MS + 1000;
+    Ranges all = Extent.of(RECORDS.subList(5000, 70_000)).ranges();
+    try (Shelf shelf = shelfWith(sample, dir)) {
+      for (List<String> users : List.of(List.<String>of(), List.of("job-1", "job-7"))) {
+        var census = new Census(sinceMs, sinceMs + 3000, users, List.of(), "");
+        var expected = new HashMap<List<String>, Long>();
+        for (Stored it : RECORDS) {
+          String user = it.field("user").toLowerCase(Locale.ROOT).replace("+x", "");
+          if (all.contains(it) && census.asSearch().spans(it) && !it.field("command").isEmpty() && (users.isEmpty() || users.contains(user))) {
+            expected.merge(List.of(user, it.field("device"), it.field("command"), it.field("outcome")), 1L, Long::sum);
+          }
+        }
+        var found = new HashMap<List<String>, Long>();
+        for (Ranges left = all; !left.isEmpty(); ) {
+          Counted counted = shelf.count(census, left).get();
+          assertThat(counted.done().isEmpty()).isFalse();
+          left = left.minus(counted.done());
+          Tally it = counted.read();
+          for (int i = 0; i < it.size(); i++) {
+            found.merge(List.of(it.users().get(it.user(i)), it.devices().get(it.device(i)), it.commands().get(it.command(i)), it.outcomes().get(it.outcome(i))), it.count(i), Long::sum);
+          }
+        }
+        assertThat(found).hasSizeGreaterThan(1000).isEqualTo(expected);
+      }
+    }
+  }
+
+@Test void anExporterGetsEachWantedRecordOnceInSmallBatches() throws Exception {
     Ranges wanted = Extent.of(RECORDS.subList(20_000, 50_000)).ranges();
     var read = new ArrayList<Stored>();
     try (Shelf shelf = shelfWith(COLUMNS, dir)) {

@@ -1,5 +1,9 @@
 package latchkey.audit.disk;
 
+import java.util.concurrent.Executors;
+import latchkey.audit.Ranges;
+import latchkey.audit.Counted;
+import latchkey.audit.Census;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,6 +47,7 @@ public final class SearchBenchmark {
       time(shelf, "device", List.of(new Key(Key.Kind.DEVICE, VariedRecords.device(22_500))), "");
       time(shelf, "engineer", List.of(new Key(Key.Kind.USER, "engineer-3500")), "");
       time(shelf, "absent user", List.of(new Key(Key.Kind.USER, "nobody")), "");
+count(shelf);
     }
   }
 
@@ -82,7 +87,28 @@ public final class SearchBenchmark {
     System.out.printf("%s: %d found in%s s%n", what, found, times);
   }
 
-  private static List<Path> filesIn(Path folder) throws IOException {
+  /** Four calls at once, as a server makes them. */
+  private static void count(Shelf shelf) {
+    var census = new Census(0, Long.MAX_VALUE, List.of(), List.of(), "");
+    var groups = new LongAdder();
+    var bytes = new LongAdder();
+    long beganNs = System.nanoTime();
+    try (var callers = Executors.newFixedThreadPool(4)) {
+      for (Ranges file : shelf.filesOf(census).join()) {
+        callers.execute(() -> {
+          for (Ranges left = file; !left.isEmpty(); ) {
+            Counted counted = shelf.count(census, left).join();
+            left = left.minus(counted.done());
+            groups.add(counted.read().size());
+            bytes.add(counted.tally().length);
+          }
+        });
+      }
+    }
+    System.out.printf("census: %d groups in %d MB and %.2f s%n", groups.sum(), bytes.sum() >> 20, (System.nanoTime() - beganNs) / 1e9);
+  }
+
+private static List<Path> filesIn(Path folder) throws IOException {
     try (var files = Files.list(folder)) {
       return files.filter(FileNumbers::isNumbered).toList();
     }
