@@ -17,7 +17,8 @@ sealed interface AuditRequest {
   Codec<Holding> HOLDING = Codec.of(Holding.class);
   Codec<Dispelled> DISPELLED = Codec.of(Dispelled.class);
   Codec<Sighting> SIGHTING = Codec.of(Sighting.class);
-Codec<Listed> LISTED = Codec.of(Listed.class); Codec<Counted> COUNTED = Codec.of(Counted.class);
+  Codec<Listed> LISTED = Codec.of(Listed.class);
+  Codec<Counted> COUNTED = Codec.of(Counted.class);
 
   /** Up to this level no request states its own, and all are written alike. */
   int UNLABELLED = 3;

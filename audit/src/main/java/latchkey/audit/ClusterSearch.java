@@ -1,8 +1,5 @@
 package latchkey.audit;
 
-import latchkey.wire.Feature;
-import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,9 +8,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import latchkey.model.layout.Layout;
+import latchkey.wire.Feature;
 
 /** Searches every region's store members, and merges what they find. */
 public record ClusterSearch(Supplier<Layout> layouts, Channel channel) {
@@ -36,23 +36,37 @@ public record ClusterSearch(Supplier<Layout> layouts, Channel channel) {
    *
    * @param threads run the reader, with several tallies at once
    */
-  public CompletableFuture<List<String>> tally(Census census, Consumer<Tally> reader, Executor threads) {
+  public CompletableFuture<List<String>> tally(
+      Census census, Consumer<Tally> reader, Executor threads) {
     // A search that finds nothing still waits for the newest records, and knows whom it can spare.
     var nothing = new Search(List.of(), Place.before(0), 0, 1);
-    return search(nothing, Set.of()).thenComposeAsync(answer -> {
-      var doubted = new TreeSet<>(answer.unanswered());
-      var parts = new ArrayList<CompletableFuture<?>>();
-      for (Layout.Region region : layouts.get().regions()) {
-        List<RemoteHolder> members = membersIn(region.name()).stream().filter(it -> !answer.silent().contains(it.id())).toList();
-        parts.add(new RegionCensus(channel, census, reader, threads).run(members).thenAccept(whole -> {
-          if (!whole) { doubted.add(region.name()); }
-        }));
-      }
-      return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> List.copyOf(doubted));
-    }, channel.loop());
+    return search(nothing, Set.of())
+        .thenComposeAsync(
+            answer -> {
+              var doubted = new TreeSet<>(answer.unanswered());
+              var parts = new ArrayList<CompletableFuture<?>>();
+              for (Layout.Region region : layouts.get().regions()) {
+                List<RemoteHolder> members =
+                    membersIn(region.name()).stream()
+                        .filter(it -> !answer.silent().contains(it.id()))
+                        .toList();
+                parts.add(
+                    new RegionCensus(channel, census, reader, threads)
+                        .run(members)
+                        .thenAccept(
+                            whole -> {
+                              if (!whole) {
+                                doubted.add(region.name());
+                              }
+                            }));
+              }
+              return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+                  .thenApply(_ -> List.copyOf(doubted));
+            },
+            channel.loop());
   }
 
-private CompletableFuture<Answer> searchRegions(Search search, Set<String> skipped) {
+  private CompletableFuture<Answer> searchRegions(Search search, Set<String> skipped) {
     var results = new Results(search.limit());
     var silent = new TreeSet<String>();
     var complete = new LinkedHashMap<String, CompletableFuture<Boolean>>();

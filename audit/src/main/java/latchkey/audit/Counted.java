@@ -7,5 +7,7 @@ package latchkey.audit;
  * @param tally compressed
  */
 public record Counted(Ranges done, byte[] tally) {
-public Tally read() { return Tally.decompress(tally); }
+  public Tally read() {
+    return Tally.decompress(tally);
+  }
 }

@@ -51,7 +51,8 @@ public final class Counter {
     String command = record.field("command");
     if (command.isEmpty()
         || !census.asSearch().spans(record)
-        || (sifter.hasPattern() && !sifter.passes(json.getBytes(ISO_8859_1), json, 0, json.length()))) {
+        || (sifter.hasPattern()
+            && !sifter.passes(json.getBytes(ISO_8859_1), json, 0, json.length()))) {
       return;
     }
     int line = lineOf(json);
@@ -75,7 +76,9 @@ public final class Counter {
     boolean isWanted =
         (wantedUsers.isEmpty() || wantedUsers.contains(user))
             && (wantedDevices.isEmpty() || wantedDevices.contains(device));
-    return isWanted ? indexIn(lines, new Line(indexIn(users, user), indexIn(devices, device))) : UNWANTED;
+    return isWanted
+        ? indexIn(lines, new Line(indexIn(users, user), indexIn(devices, device)))
+        : UNWANTED;
   }
 
   public int commandOf(String command) {

@@ -30,11 +30,13 @@ public interface Holder {
 
   /** Counts some of the wanted records, or none if it holds none of them. */
   default CompletableFuture<Counted> count(Census census, Ranges wanted) {
-    return read(wanted).thenApply(batch -> {
-      var counter = new Counter(census, Sifter.Masking.UNKNOWN);
-      batch.records().stream().distinct().forEach(counter::add);
-      return counter.end(batch.ranges());
-    });
+    return read(wanted)
+        .thenApply(
+            batch -> {
+              var counter = new Counter(census, Sifter.Masking.UNKNOWN);
+              batch.records().stream().distinct().forEach(counter::add);
+              return counter.end(batch.ranges());
+            });
   }
 
   /** Starts a segment of the batches that are kept here from now on. */

@@ -91,9 +91,13 @@ public final class HolderService implements Service {
               .dispels(doubt)
               .thenApply(AuditRequest.Dispelled::new)
               .thenApply(AuditRequest.DISPELLED::encode);
-      case AuditRequest.ListFiles(Census census) -> own.filesOf(census).thenApply(AuditRequest.Listed::new).thenApply(AuditRequest.LISTED::encode);
-      case AuditRequest.Count(Census census, Ranges wanted) -> own.count(census, wanted).thenApply(AuditRequest.COUNTED::encode);
-case AuditRequest.Describe() ->
+      case AuditRequest.ListFiles(Census census) ->
+          own.filesOf(census)
+              .thenApply(AuditRequest.Listed::new)
+              .thenApply(AuditRequest.LISTED::encode);
+      case AuditRequest.Count(Census census, Ranges wanted) ->
+          own.count(census, wanted).thenApply(AuditRequest.COUNTED::encode);
+      case AuditRequest.Describe() ->
           shared().stock().thenApply(stock -> AuditRequest.HOLDING.encode(copies.holding(stock)));
       case AuditRequest.Look(Search search) -> {
         List<String> spare = copies.spareMembers();
@@ -111,14 +115,16 @@ case AuditRequest.Describe() ->
 
   private static boolean asksOnly(AuditRequest request) {
     return needsEveryFile(request)
-        || request instanceof AuditRequest.Dispel || request instanceof AuditRequest.Count
+        || request instanceof AuditRequest.Dispel
+        || request instanceof AuditRequest.Count
         || request instanceof AuditRequest.TakeStock;
   }
 
   /** An answer to one of these is taken to be for all that this member was ever given. */
   private static boolean needsEveryFile(AuditRequest request) {
     return request instanceof AuditRequest.Find
-        || request instanceof AuditRequest.Look || request instanceof AuditRequest.ListFiles
+        || request instanceof AuditRequest.Look
+        || request instanceof AuditRequest.ListFiles
         || request instanceof AuditRequest.Describe;
   }
 

@@ -71,7 +71,8 @@ final class RegionCensus {
       }
     }
     return allOf(workers.toArray(CompletableFuture<?>[]::new))
-        .thenCompose(_ -> files.size() < members ? round().thenRun(() -> {}) : completedFuture(null));
+        .thenCompose(
+            _ -> files.size() < members ? round().thenRun(() -> {}) : completedFuture(null));
   }
 
   private CompletableFuture<Void> claimNext(RemoteHolder member, Deque<Ranges> left) {
@@ -101,7 +102,8 @@ final class RegionCensus {
                 return completedFuture(null);
               }
               return CompletableFuture.runAsync(() -> read(counted), threads)
-                  .thenComposeAsync(_ -> count(member, claimed.minus(counted.done())), channel.loop());
+                  .thenComposeAsync(
+                      _ -> count(member, claimed.minus(counted.done())), channel.loop());
             });
   }
 

@@ -11,8 +11,8 @@ record RemoteHolder(Link link, String id) {
   private static final long STOCK_TIMEOUT_MS = 1000;
   private static final long TIMEOUT_MS = 4000;
 
-/** Counting yields the CPU to all else, and its answers are large. */
-private static final long COUNT_TIMEOUT_MS = 20_000;
+  /** Counting yields the CPU to all else, and its answers are large. */
+  private static final long COUNT_TIMEOUT_MS = 20_000;
 
   CompletableFuture<Void> keep(Batch batch, boolean vital) {
     return ask(new AuditRequest.Keep(batch, vital), TIMEOUT_MS).thenAccept(_ -> {});
@@ -48,14 +48,17 @@ private static final long COUNT_TIMEOUT_MS = 20_000;
   }
 
   CompletableFuture<List<Ranges>> filesOf(Census census, int level) {
-    return link.call(id, Lane.AUDIT, new AuditRequest.ListFiles(census).encode(level), TIMEOUT_MS).thenApply(reply -> AuditRequest.LISTED.decode(reply).files());
+    return link.call(id, Lane.AUDIT, new AuditRequest.ListFiles(census).encode(level), TIMEOUT_MS)
+        .thenApply(reply -> AuditRequest.LISTED.decode(reply).files());
   }
 
   CompletableFuture<Counted> count(Census census, Ranges wanted, int level) {
-    return link.call(id, Lane.AUDIT, new AuditRequest.Count(census, wanted).encode(level), COUNT_TIMEOUT_MS).thenApply(AuditRequest.COUNTED::decode);
+    return link.call(
+            id, Lane.AUDIT, new AuditRequest.Count(census, wanted).encode(level), COUNT_TIMEOUT_MS)
+        .thenApply(AuditRequest.COUNTED::decode);
   }
 
-CompletableFuture<Boolean> dispels(Doubt doubt) {
+  CompletableFuture<Boolean> dispels(Doubt doubt) {
     return ask(new AuditRequest.Dispel(doubt), STOCK_TIMEOUT_MS)
         .thenApply(reply -> AuditRequest.DISPELLED.decode(reply).yes());
   }

@@ -1,6 +1,5 @@
 package latchkey.audit;
 
-import java.util.function.Consumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import latchkey.link.Identity;
@@ -45,7 +45,7 @@ final class SimulatedRegion {
   int refused;
   int readLimit = 100;
   boolean isOnOneMachine;
-boolean hasCommands;
+  boolean hasCommands;
   int level = Level.NEWEST;
 
   /** Whether a call to a process that is not running fails at once, as on a live machine. */
@@ -125,7 +125,10 @@ boolean hasCommands;
 
   CompletableFuture<Void> write(boolean vital) {
     long startMs = scheduler.nowMs();
-    String fields = Records.command("alice", "r1") + (hasCommands ? ",\"command\":\"ping " + nextSeq % 50 + '"' : ""); long timeMs = server.knowsGroupTime ? scheduler.wallMs() : server.clock.nowMs();
+    String fields =
+        Records.command("alice", "r1")
+            + (hasCommands ? ",\"command\":\"ping " + nextSeq % 50 + '"' : "");
+    long timeMs = server.knowsGroupTime ? scheduler.wallMs() : server.clock.nowMs();
     Stored record = Records.of(server.id, "run", nextSeq++, timeMs, fields);
     Batch batch = Batch.of(List.of(record));
     return server
@@ -156,12 +159,13 @@ boolean hasCommands;
   }
 
   List<String> tally(Census census, Consumer<Tally> reader) {
-    var doubted = new ClusterSearch(() -> layout, server.channel).tally(census, reader, Runnable::run);
+    var doubted =
+        new ClusterSearch(() -> layout, server.channel).tally(census, reader, Runnable::run);
     assertThat(scheduler.runUntil(doubted::isDone, 60_000)).isTrue();
     return doubted.join();
   }
 
-<T> CompletableFuture<T> settle(CompletableFuture<T> result) {
+  <T> CompletableFuture<T> settle(CompletableFuture<T> result) {
     assertThat(scheduler.runUntil(result::isDone, 5000)).isTrue();
     return result;
   }

@@ -1,21 +1,21 @@
 package latchkey.audit.columns;
 
-import org.jspecify.annotations.Nullable;
-import static java.util.stream.Collectors.joining;
-import java.util.stream.IntStream;
-import java.util.function.IntUnaryOperator;
-import latchkey.audit.Counter;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import latchkey.audit.Counter;
 import latchkey.audit.Key;
 import latchkey.audit.KeyFinder;
 import latchkey.audit.Ranges;
 import latchkey.audit.Sifter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Narrows down the rows of a block. Each test is made once for each distinct piece, and reads no
@@ -95,17 +95,21 @@ final class BlockRows {
     Pieces lineText = block.pieces(Column.LINE);
     Pieces commandText = block.pieces(Column.COMMAND);
     long[] times = block.times();
-    int[] outcomes = Arrays.stream(forms).mapToInt(it -> counter.outcomeOf(it.field("outcome"))).toArray();
+    int[] outcomes =
+        Arrays.stream(forms).mapToInt(it -> counter.outcomeOf(it.field("outcome"))).toArray();
     var lines = new Integer[lineText.count()];
     var commands = new Integer[commandText.count()];
     for (int row = 0, nextLine = 0, nextCommand = 0; row < formOf.length; row++) {
       int linePieces = forms[formOf[row]].counts()[Column.LINE.number];
       int commandPieces = forms[formOf[row]].counts()[Column.COMMAND.number];
       if (commandPieces > 0 && rows.get(row)) {
-        int line = linePieces == 1 ? known(lines, lineOf[nextLine], it -> counter.lineOf(lineText.get(it)))
-            : counter.lineOf(joined(lineText, lineOf, nextLine, linePieces));
+        int line =
+            linePieces == 1
+                ? known(lines, lineOf[nextLine], it -> counter.lineOf(lineText.get(it)))
+                : counter.lineOf(joined(lineText, lineOf, nextLine, linePieces));
         if (line != Counter.UNWANTED) {
-          int command = known(commands, commandOf[nextCommand], it -> counter.commandOf(commandText.get(it)));
+          int command =
+              known(commands, commandOf[nextCommand], it -> counter.commandOf(commandText.get(it)));
           counter.add(line, command, outcomes[formOf[row]], times[row]);
         }
       }
@@ -124,10 +128,12 @@ final class BlockRows {
   }
 
   private static String joined(Pieces pieces, char[] indexes, int from, int count) {
-    return IntStream.range(from, from + count).mapToObj(at -> pieces.get(indexes[at])).collect(joining());
+    return IntStream.range(from, from + count)
+        .mapToObj(at -> pieces.get(indexes[at]))
+        .collect(joining());
   }
 
-private void keepForms(Predicate<Form> test) throws IOException {
+  private void keepForms(Predicate<Form> test) throws IOException {
     Form[] forms = block.forms();
     var passing = new BitSet();
     for (int i = 0; i < forms.length; i++) {

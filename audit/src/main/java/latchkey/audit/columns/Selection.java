@@ -1,12 +1,12 @@
 package latchkey.audit.columns;
 
-import latchkey.audit.Counter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import latchkey.audit.Counter;
 import latchkey.audit.DamagedException;
 import latchkey.audit.Key;
 import latchkey.audit.Ranges;
@@ -76,7 +76,7 @@ public final class Selection {
     }
   }
 
-public byte[] lines() throws IOException {
+  public byte[] lines() throws IOException {
     return firstLines(Integer.MAX_VALUE);
   }
 

@@ -1,17 +1,17 @@
 package latchkey.audit.disk;
 
-import latchkey.audit.Place;
-import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import latchkey.audit.Census;
 import latchkey.audit.Counted;
 import latchkey.audit.Counter;
 import latchkey.audit.Extent;
 import latchkey.audit.Page;
+import latchkey.audit.Place;
 import latchkey.audit.Ranges;
 import latchkey.audit.Sifter;
 import latchkey.audit.Stored;
@@ -24,7 +24,11 @@ record Counting(Catalogue catalogue, Census census) {
 
   /** What each file of the period holds. */
   List<Ranges> files() {
-    return catalogue.all().stream().map(Volume::extent).filter(this::spans).map(Extent::ranges).toList();
+    return catalogue.all().stream()
+        .map(Volume::extent)
+        .filter(this::spans)
+        .map(Extent::ranges)
+        .toList();
   }
 
   /** Counts the first of these that one file has. */
@@ -53,7 +57,9 @@ record Counting(Catalogue catalogue, Census census) {
     }
   }
 
-  /** Repairs can leave a record twice in one page, so only a page without repeats is taken whole. */
+  /**
+   * Repairs can leave a record twice in one page, so only a page without repeats is taken whole.
+   */
   private long count(Pages pages, Page page, Ranges wanted, Counter counter) throws IOException {
     if (pages.encoding() == Encoding.COLUMNS) {
       Selection rows = pages.columns(page).everyRow();

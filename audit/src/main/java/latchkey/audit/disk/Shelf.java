@@ -1,7 +1,5 @@
 package latchkey.audit.disk;
 
-import latchkey.audit.Counted;
-import latchkey.audit.Census;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -24,6 +22,8 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import latchkey.audit.Batch;
+import latchkey.audit.Census;
+import latchkey.audit.Counted;
 import latchkey.audit.Found;
 import latchkey.audit.Holder;
 import latchkey.audit.Packer;
@@ -77,7 +77,7 @@ public final class Shelf implements Holder, Closeable {
   private final ExecutorService scanners =
       Executors.newFixedThreadPool(SCANNERS, Priority.lowered(threads("scan")));
   private final ExecutorService counters = bounded(SCANNERS, Priority.lowered(threads("count")));
-private final ExecutorService packer =
+  private final ExecutorService packer =
       Executors.newSingleThreadExecutor(Priority.lowered(threads("pack")));
   private final ScheduledThreadPoolExecutor tidier =
       new ScheduledThreadPoolExecutor(1, Priority.lowered(threads("tidy")));
@@ -245,7 +245,7 @@ private final ExecutorService packer =
     return onceLoaded(counters, () -> new Counting(catalogue, census).count(wanted, masking));
   }
 
-/** Waits for what is queued to be written, unless the disk hangs. */
+  /** Waits for what is queued to be written, unless the disk hangs. */
   @Override
   public void close() throws IOException {
     packer.shutdownNow();

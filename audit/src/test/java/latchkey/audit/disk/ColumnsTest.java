@@ -1,10 +1,5 @@
 package latchkey.audit.disk;
 
-import java.util.Locale;
-import java.util.HashMap;
-import latchkey.audit.Tally;
-import latchkey.audit.Counted;
-import latchkey.audit.Census;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,12 +11,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import latchkey.audit.Batch;
+import latchkey.audit.Census;
+import latchkey.audit.Counted;
 import latchkey.audit.DamagedException;
 import latchkey.audit.Extent;
 import latchkey.audit.Found;
@@ -34,6 +33,7 @@ import latchkey.audit.Search;
 import latchkey.audit.Sifter;
 import latchkey.audit.Stored;
 import latchkey.audit.Tail;
+import latchkey.audit.Tally;
 import latchkey.audit.VariedRecords;
 import latchkey.audit.columns.ColumnPage;
 import latchkey.audit.columns.ColumnWriter;
@@ -151,8 +151,14 @@ class ColumnsTest {
         var expected = new HashMap<List<String>, Long>();
         for (Stored it : RECORDS) {
           String user = it.field("user").toLowerCase(Locale.ROOT).replace("+x", "");
-          if (all.contains(it) && census.asSearch().spans(it) && !it.field("command").isEmpty() && (users.isEmpty() || users.contains(user))) {
-            expected.merge(List.of(user, it.field("device"), it.field("command"), it.field("outcome")), 1L, Long::sum);
+          if (all.contains(it)
+              && census.asSearch().spans(it)
+              && !it.field("command").isEmpty()
+              && (users.isEmpty() || users.contains(user))) {
+            expected.merge(
+                List.of(user, it.field("device"), it.field("command"), it.field("outcome")),
+                1L,
+                Long::sum);
           }
         }
         var found = new HashMap<List<String>, Long>();
@@ -162,7 +168,14 @@ class ColumnsTest {
           left = left.minus(counted.done());
           Tally it = counted.read();
           for (int i = 0; i < it.size(); i++) {
-            found.merge(List.of(it.users().get(it.user(i)), it.devices().get(it.device(i)), it.commands().get(it.command(i)), it.outcomes().get(it.outcome(i))), it.count(i), Long::sum);
+            found.merge(
+                List.of(
+                    it.users().get(it.user(i)),
+                    it.devices().get(it.device(i)),
+                    it.commands().get(it.command(i)),
+                    it.outcomes().get(it.outcome(i))),
+                it.count(i),
+                Long::sum);
           }
         }
         assertThat(found).hasSizeGreaterThan(1000).isEqualTo(expected);
@@ -170,7 +183,8 @@ class ColumnsTest {
     }
   }
 
-@Test void anExporterGetsEachWantedRecordOnceInSmallBatches() throws Exception {
+  @Test
+  void anExporterGetsEachWantedRecordOnceInSmallBatches() throws Exception {
     Ranges wanted = Extent.of(RECORDS.subList(20_000, 50_000)).ranges();
     var read = new ArrayList<Stored>();
     try (Shelf shelf = shelfWith(COLUMNS, dir)) {

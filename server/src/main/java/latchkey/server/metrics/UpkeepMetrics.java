@@ -31,6 +31,12 @@ public final class UpkeepMetrics {
         "When the first of a process's certificates expires.",
         gauge -> forEach((id, it) -> gauge.call(Unit.millisToSeconds(it.expiry().atMs()), id)),
         "process");
+    Series.gauges(
+        metrics,
+        "latchkey_audit_damaged_files",
+        "The audit files that a process has found damaged, and that are still in its folder.",
+        gauge -> forEach((id, it) -> gauge.call(it.damagedAuditFiles(), id)),
+        "process");
   }
 
   void heard(String member, Upkeep upkeep) {

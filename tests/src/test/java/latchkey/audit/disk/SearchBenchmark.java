@@ -1,9 +1,5 @@
 package latchkey.audit.disk;
 
-import java.util.concurrent.Executors;
-import latchkey.audit.Ranges;
-import latchkey.audit.Counted;
-import latchkey.audit.Census;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,10 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
+import latchkey.audit.Census;
+import latchkey.audit.Counted;
 import latchkey.audit.Found;
 import latchkey.audit.Key;
 import latchkey.audit.Place;
+import latchkey.audit.Ranges;
 import latchkey.audit.Search;
 import latchkey.audit.VariedRecords;
 import latchkey.server.audit.Remasking;
@@ -47,7 +47,7 @@ public final class SearchBenchmark {
       time(shelf, "device", List.of(new Key(Key.Kind.DEVICE, VariedRecords.device(22_500))), "");
       time(shelf, "engineer", List.of(new Key(Key.Kind.USER, "engineer-3500")), "");
       time(shelf, "absent user", List.of(new Key(Key.Kind.USER, "nobody")), "");
-count(shelf);
+      count(shelf);
     }
   }
 
@@ -95,20 +95,23 @@ count(shelf);
     long beganNs = System.nanoTime();
     try (var callers = Executors.newFixedThreadPool(4)) {
       for (Ranges file : shelf.filesOf(census).join()) {
-        callers.execute(() -> {
-          for (Ranges left = file; !left.isEmpty(); ) {
-            Counted counted = shelf.count(census, left).join();
-            left = left.minus(counted.done());
-            groups.add(counted.read().size());
-            bytes.add(counted.tally().length);
-          }
-        });
+        callers.execute(
+            () -> {
+              for (Ranges left = file; !left.isEmpty(); ) {
+                Counted counted = shelf.count(census, left).join();
+                left = left.minus(counted.done());
+                groups.add(counted.read().size());
+                bytes.add(counted.tally().length);
+              }
+            });
       }
     }
-    System.out.printf("census: %d groups in %d MB and %.2f s%n", groups.sum(), bytes.sum() >> 20, (System.nanoTime() - beganNs) / 1e9);
+    System.out.printf(
+        "census: %d groups in %d MB and %.2f s%n",
+        groups.sum(), bytes.sum() >> 20, (System.nanoTime() - beganNs) / 1e9);
   }
 
-private static List<Path> filesIn(Path folder) throws IOException {
+  private static List<Path> filesIn(Path folder) throws IOException {
     try (var files = Files.list(folder)) {
       return files.filter(FileNumbers::isNumbered).toList();
     }
