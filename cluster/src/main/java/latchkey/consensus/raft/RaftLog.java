@@ -1,5 +1,7 @@
 package latchkey.consensus.raft;
 
+import java.util.List;
+import latchkey.linux.Priority;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
@@ -115,6 +117,8 @@ public final class RaftLog implements ReplicatedLog, Closeable {
             options.dataDirectory(), options.cluster(), self, options.compactAfterBytes() / 2);
     raftLoop = new NettyLoop("raft", host.onFailure());
     logLoop = new NettyLoop("raft-log", host.onFailure());
+    // Every commit wakes each of these, and would wait out the slice of whatever has their CPU.
+    List.of(loop, raftLoop, logLoop).forEach(it -> it.execute(Priority::runBriefly));
     link = new TlsLink(raftLoop, host.credentials(), host.book(), host.addresses()::get);
     peers =
         new Peers(options.members().stream().filter(id -> !id.equals(self)).toList(), this::ask);

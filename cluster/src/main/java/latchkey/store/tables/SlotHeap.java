@@ -14,20 +14,22 @@ import java.util.function.IntFunction;
  * copies nor follows them one by one, and a snapshot shares the blocks as they are.
  *
  * <p>A block is only ever added to. Once a quarter of all blocks is dead, the emptiest one is
- * copied out and dropped.
+ * copied out and dropped. Its memory is used again, since each new block costs the next collection
+ * a copy.
  */
 public final class SlotHeap {
   private static final int FIRST_BLOCK_BYTES = 256;
   private static final int BLOCK_BYTES = 128 << 10;
   private static final int DEAD_ONE_IN = 4;
   private static final int MOST_COMPACTED_BYTES = 4 * BLOCK_BYTES;
+  private static final int MOST_SPARE_BLOCKS = 8;
   private static final int PAGE_SIZE = 256;
 
   /** Each string follows its slot and its length. */
   private static final int LABEL_BYTES = 2 * Integer.BYTES;
 
   private static final long VACANT = -1;
-  private static final Block DROPPED = new Block(-1, 0);
+  private static final Block DROPPED = new Block(-1, ByteBuffer.allocate(0));
 
   private static final class Block {
     final int number;
@@ -35,14 +37,18 @@ public final class SlotHeap {
     int usedBytes;
     int liveBytes;
 
-    Block(int number, int capacity) {
+    /** Whether a snapshot may still read it. */
+    boolean shared;
+
+    Block(int number, ByteBuffer bytes) {
       this.number = number;
-      bytes = ByteBuffer.allocate(capacity);
+      this.bytes = bytes;
     }
   }
 
   private final List<Block> blocks = new ArrayList<>();
   private final Deque<Integer> droppedBlocks = new ArrayDeque<>();
+  private final Deque<ByteBuffer> spare = new ArrayDeque<>();
 
   /** For each slot, its block's number above its offset there. */
   private final List<long[]> pages = new ArrayList<>();
@@ -80,7 +86,7 @@ public final class SlotHeap {
     firstVacant = Math.min(firstVacant, slot);
   }
 
-  /** A buffer of the caller's own, from its position to its limit. Nobody may write to it. */
+  /** For reading from its position to its limit, until the heap is next changed. */
   public ByteBuffer get(int slot) {
     return read(blocks, pages, slot);
   }
@@ -90,6 +96,7 @@ public final class SlotHeap {
     List<Block> blocksNow = List.copyOf(blocks);
     List<long[]> pagesNow = List.copyOf(pages);
     sharedPages.set(0, pages.size());
+    blocks.stream().filter(it -> it.usedBytes > 0).forEach(it -> it.shared = true);
     return slot -> read(blocksNow, pagesNow, slot);
   }
 
@@ -131,7 +138,8 @@ public final class SlotHeap {
       droppedBlocks.push(blocks.size());
       blocks.add(DROPPED);
     }
-    open = new Block(droppedBlocks.pop(), capacity);
+    boolean reuses = capacity == BLOCK_BYTES && !spare.isEmpty();
+    open = new Block(droppedBlocks.pop(), reuses ? spare.pop() : ByteBuffer.allocate(capacity));
     blocks.set(open.number, open);
     heldBytes += capacity;
     dropIfDead(full);
@@ -139,11 +147,14 @@ public final class SlotHeap {
 
   private void release(int slot) {
     long address = addressIn(pages, slot);
-    Block block = blocks.get((int) (address >> Integer.SIZE));
-    int size = LABEL_BYTES + block.bytes.getInt((int) address + Integer.BYTES);
+    point(slot, VACANT);
+    discount(blocks.get((int) (address >> Integer.SIZE)), (int) address);
+  }
+
+  private void discount(Block block, int at) {
+    int size = LABEL_BYTES + block.bytes.getInt(at + Integer.BYTES);
     block.liveBytes -= size;
     liveBytes -= size;
-    point(slot, VACANT);
     dropIfDead(block);
   }
 
@@ -152,6 +163,11 @@ public final class SlotHeap {
       blocks.set(block.number, DROPPED);
       droppedBlocks.push(block.number);
       heldBytes -= block.bytes.capacity();
+      if (!block.shared
+          && block.bytes.capacity() == BLOCK_BYTES
+          && spare.size() < MOST_SPARE_BLOCKS) {
+        spare.push(block.bytes);
+      }
     }
   }
 
@@ -181,9 +197,9 @@ public final class SlotHeap {
       int slot = block.bytes.getInt(at);
       int length = block.bytes.getInt(at + Integer.BYTES);
       if (addressIn(pages, slot) == addressOf(block, at)) {
-        release(slot);
         int to = reserve(slot, length);
         open.bytes.put(to, block.bytes, at + LABEL_BYTES, length);
+        discount(block, at);
       }
       at += LABEL_BYTES + length;
     }

@@ -524,7 +524,9 @@ public final class Tokens {
   /** It passed the marks at its mint, so they matter only if one may have hit its line since. */
   private @Nullable Refusal againstNow(Minted token, int privilege, Occasion occasion) {
     long touchedAt = mirror.touches().latest(token.signIn().principal(), token.device());
-    if (touchedAt > token.mintIndex()) {
+    // The privilege is for the line's kind of name, and an emergency's token may have a plain one.
+    if (touchedAt > token.mintIndex()
+        || occasion.emergency() != token.signIn().isForAnEmergency()) {
       return mirror.view().against(token, occasion);
     }
     return privilege == Policy.NO_ROLE ? Refusal.NO_ROLE : null;

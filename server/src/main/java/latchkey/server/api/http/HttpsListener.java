@@ -1,5 +1,6 @@
 package latchkey.server.api.http;
 
+import latchkey.linux.Priority;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -69,7 +70,7 @@ public final class HttpsListener implements AutoCloseable {
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     threads =
         new MultiThreadIoEventLoopGroup(
-            threadCount, new DefaultThreadFactory("api", true), Transport.ioHandlers());
+            threadCount, Priority.brief(new DefaultThreadFactory("api", true)), Transport.ioHandlers());
     handshakes = new Handshakes(threadCount, throttles);
     ChannelFuture bound =
         new ServerBootstrap()
