@@ -102,8 +102,7 @@ public final class Codec<T> {
       int count, IntFunction<ByteBuffer> encoded, DataOutputStream out, int level)
       throws IOException {
     ObjIntConsumer<Sink> copy = (sink, at) -> sink.raw(encoded.apply(at));
-    ObjIntConsumer<Sink> convert =
-        (sink, at) -> shape.write(sink, decode(encoded.apply(at)));
+    ObjIntConsumer<Sink> convert = (sink, at) -> shape.write(sink, decode(encoded.apply(at)));
     writeBlocks(count, level == Level.NEWEST ? copy : convert, out, level);
   }
 

@@ -1,8 +1,5 @@
 package latchkey.store;
 
-import java.util.stream.IntStream;
-import latchkey.model.policy.Role;
-import latchkey.model.policy.Grant;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -16,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.feed.Delta;
 import latchkey.model.Decision;
@@ -32,6 +30,8 @@ import latchkey.model.marks.Subject;
 import latchkey.model.names.LoginName;
 import latchkey.model.platforms.Line;
 import latchkey.model.platforms.Platform;
+import latchkey.model.policy.Grant;
+import latchkey.model.policy.Role;
 import latchkey.store.logins.LoginQuery;
 import latchkey.store.logins.SessionRecord;
 import latchkey.store.tokens.Issued;
@@ -98,8 +98,7 @@ public final class StepCost {
       var secrets = List.of(new Bytes(new byte[40]));
       var groups = List.of("class-" + random.nextInt(CLASSES), "site-" + at % SITES);
       devices.add(
-          new Device(
-              "router-" + at, address, platform, "west", groups, secrets, true, 0, false));
+          new Device("router-" + at, address, platform, "west", groups, secrets, true, 0, false));
       edits.add(new Edit.PutDevice(devices.getLast()));
     }
     shard.take(new Delta.Edited(edits));
@@ -162,7 +161,8 @@ public final class StepCost {
     garbage -= threads.getCurrentThreadAllocatedBytes();
     nanos -= threads.getCurrentThreadCpuTime();
     shard.state.advance(shard.nowMs);
-    List<Decision> answers = entry.stream().map(StoreCommand.CODEC::decode).map(shard.state::apply).toList();
+    List<Decision> answers =
+        entry.stream().map(StoreCommand.CODEC::decode).map(shard.state::apply).toList();
     nanos += threads.getCurrentThreadCpuTime();
     garbage += threads.getCurrentThreadAllocatedBytes();
     return answers;

@@ -1,7 +1,5 @@
 package latchkey.consensus.raft;
 
-import java.util.List;
-import latchkey.linux.Priority;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
@@ -13,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -38,6 +37,7 @@ import latchkey.link.Lane;
 import latchkey.link.LinkListener;
 import latchkey.link.NettyLoop;
 import latchkey.link.TlsLink;
+import latchkey.linux.Priority;
 import latchkey.runtime.Lag;
 import latchkey.runtime.Loop;
 import latchkey.wire.Level;

@@ -1,22 +1,20 @@
 package latchkey.store.logins;
 
-import java.util.function.ToIntFunction;
-import java.util.function.IntPredicate;
-import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNull;
 
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import latchkey.model.platforms.Line;
 import latchkey.model.platforms.LineKind;
 import latchkey.store.tables.Holdings;
@@ -28,8 +26,9 @@ import latchkey.wire.FrozenPart;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a shard's entries, each encoded in a slot of one heap: by line, in the order in which they came, and
- * on the shelves from which the spare ones are dropped. Nothing that it returns depends on a hash.
+ * Holds a shard's entries, each encoded in a slot of one heap: by line, in the order in which they
+ * came, and on the shelves from which the spare ones are dropped. Nothing that it returns depends
+ * on a hash.
  */
 public final class EntryTable {
   /** Each but the first is a queue with a budget of its own. */

@@ -1,11 +1,12 @@
 package latchkey.store.tables;
 
-import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
- * How many of something a shard holds for each principal or device. No snapshot has it, since it is derived.
+ * How many of something a shard holds for each principal or device. No snapshot has it, since it is
+ * derived.
  */
 public final class Holdings {
   /** One name's count. It is good for as long as that is not 0. */

@@ -226,6 +226,6 @@ public final class SlotHeap {
     long address = addressIn(pages, slot);
     ByteBuffer block = blocks.get((int) (address >> Integer.SIZE)).bytes;
     int at = (int) address;
-    return ByteBuffer.wrap(block.array(), at + LABEL_BYTES, block.getInt(at + Integer.BYTES));
+    return block.slice(at + LABEL_BYTES, block.getInt(at + Integer.BYTES));
   }
 }

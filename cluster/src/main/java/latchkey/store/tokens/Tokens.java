@@ -1,6 +1,5 @@
 package latchkey.store.tokens;
 
-import latchkey.model.policy.Policy;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -28,6 +27,7 @@ import latchkey.model.marks.Subject;
 import latchkey.model.platforms.Line;
 import latchkey.model.platforms.RadiusSession;
 import latchkey.model.policy.Occasion;
+import latchkey.model.policy.Policy;
 import latchkey.store.Home;
 import latchkey.store.Oldest;
 import latchkey.store.StoreCommand;
@@ -430,8 +430,7 @@ public final class Tokens {
   private Redemption decide(Unspent token, StoreCommand.Redeem redeem, long nowMs) {
     Line line = redeem.line();
     lines.get().attempted(line, nowMs);
-    int privilege =
-        mirror.view().privilege(line.user(), line.device(), occasionOf(redeem, nowMs));
+    int privilege = mirror.view().privilege(line.user(), line.device(), occasionOf(redeem, nowMs));
     Refusal refusal = objection(token, redeem, privilege, nowMs);
     if (refusal != null) {
       return spend(token, redeem, refusal, 0, nowMs).redemption(false, Optional.empty());
@@ -483,7 +482,11 @@ public final class Tokens {
   }
 
   private Receipt spend(
-      Unspent token, StoreCommand.Redeem redeem, @Nullable Refusal refusal, int privilege, long nowMs) {
+      Unspent token,
+      StoreCommand.Redeem redeem,
+      @Nullable Refusal refusal,
+      int privilege,
+      long nowMs) {
     Line line = redeem.line();
     var receipt =
         new Receipt(
@@ -510,7 +513,8 @@ public final class Tokens {
     return receipt;
   }
 
-  private @Nullable Refusal objection(Unspent token, StoreCommand.Redeem redeem, int privilege, long nowMs) {
+  private @Nullable Refusal objection(
+      Unspent token, StoreCommand.Redeem redeem, int privilege, long nowMs) {
     Refusal refusal =
         redeem.standing() == Standing.STALE
             ? Refusal.STALE

@@ -35,7 +35,7 @@ class SlotHeapTest {
           slots.add(heap.add(HEAD, body));
           assertThat(plain.put(slots.getLast(), whole)).isNull();
         } else if (round % 4 == 2 && step % 3 != 0) {
-          int slot = slots.remove(random.nextInt(slots.size()));
+          int slot = slots.remove(/* index */ random.nextInt(slots.size()));
           heap.remove(slot);
           plain.remove(slot);
         } else {

@@ -32,7 +32,7 @@ class SlotIndexTest {
           keyOf.add(keys == 0 ? keyOf.size() : random.nextLong(-keys, keys));
           index.add(keyOf.getLast(), present.getLast());
         } else if (!present.isEmpty()) {
-          int slot = present.remove(random.nextInt(present.size()));
+          int slot = present.remove(/* index */ random.nextInt(present.size()));
           index.remove(keyOf.get(slot), slot);
         }
       }

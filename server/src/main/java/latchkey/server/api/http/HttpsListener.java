@@ -1,6 +1,5 @@
 package latchkey.server.api.http;
 
-import latchkey.linux.Priority;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -27,6 +26,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import latchkey.link.Transport;
+import latchkey.linux.Priority;
 import latchkey.model.Prefix;
 import latchkey.runtime.Series;
 import latchkey.runtime.Throttle;
@@ -70,7 +70,9 @@ public final class HttpsListener implements AutoCloseable {
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     threads =
         new MultiThreadIoEventLoopGroup(
-            threadCount, Priority.brief(new DefaultThreadFactory("api", true)), Transport.ioHandlers());
+            threadCount,
+            Priority.brief(new DefaultThreadFactory("api", true)),
+            Transport.ioHandlers());
     handshakes = new Handshakes(threadCount, throttles);
     ChannelFuture bound =
         new ServerBootstrap()
