@@ -421,7 +421,7 @@ SCENARIOS = {
     "only-watchers-take-deposits": "DepositsTest",
     "a-prebuilt-view-fits-any-delta": "feed.PrebuilderTest",
     "a-prebuilt-view-fits-any-view": "feed.PrebuilderTest",
-    "a-long-lease-needs-no-witness": "IsolatedServerTest",
+    "a-long-lease-needs-no-witness": "LeaseEndsTest",
     "a-close-waits-for-no-region": "LoginNamesTest",
     "any-stop-empties-a-listing": "RecordsTest",
     "nxos-has-no-limit-on-names": "LoginNamesTest",

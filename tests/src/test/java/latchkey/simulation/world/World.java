@@ -223,8 +223,7 @@ public final class World {
   }
 
   public List<Server> servers(Region region) {
-    int first = region.number() * SERVERS_PER_REGION;
-    return servers.subList(first, first + SERVERS_PER_REGION);
+    return servers.stream().filter(it -> it.region() == region).toList();
   }
 
   /** In the order of the regions. */
