@@ -98,6 +98,49 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is over 5 minutes behind with {{ $labels.sink }}. It keeps the records, and its log says why."
 
+      # A cut hides a server from Prometheus, so these three also count what it shows on its return.
+      - alert: LatchkeyEmergencySignIn
+        expr: |
+          sum by (region) (
+            (latchkey_emergency_sign_ins_total{outcome="ok"} unless latchkey_emergency_sign_ins_total{outcome="ok"} offset 15m)
+            or increase(latchkey_emergency_sign_ins_total{outcome="ok"}[15m])
+          ) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Somebody signed in to {{ $labels.region }} by SSH key. See 'latchkey audit --event emergency_sign_in'."
+
+      - alert: LatchkeyEmergencySignInRefused
+        expr: |
+          sum by (region) (
+            (latchkey_emergency_sign_ins_total{outcome="refused"} unless latchkey_emergency_sign_ins_total{outcome="refused"} offset 15m)
+            or increase(latchkey_emergency_sign_ins_total{outcome="refused"}[15m])
+          ) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.region }} refused a sign-in by SSH key. See 'latchkey audit --event emergency_sign_in'."
+
+      - alert: LatchkeyExtensionRequested
+        expr: |
+          sum by (region) (
+            (latchkey_extension_requests_total{state=~"waiting|extended"} unless latchkey_extension_requests_total{state=~"waiting|extended"} offset 15m)
+            or increase(latchkey_extension_requests_total{state=~"waiting|extended"}[15m])
+          ) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Somebody asked to extend {{ $labels.region }} past the ceiling. See 'latchkey audit --event extend'."
+
+      - alert: LatchkeyExtended
+        expr: max by (region) (latchkey_extension_left_seconds) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Emergency grants work in {{ $labels.region }} past the ceiling, though it learns of no revocation."
+
+      - alert: LatchkeyExtensionEnding
+        expr: max by (region) (latchkey_extension_left_seconds) > 0 < 900
+        labels: {severity: warning}
+        annotations:
+          summary: "The extension of {{ $labels.region }} ends within 15 minutes. Two people can extend it again."
+
       - alert: LatchkeyTokenReuse
         expr: increase(latchkey_redemptions_total{outcome="already_used"}[10m]) > 0
         labels: {severity: warning}

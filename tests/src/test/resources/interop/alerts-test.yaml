@@ -37,6 +37,60 @@ tests:
           - {labels: '{alertname="LatchkeyTokenReuse"}', value: 1}
           - {labels: '{alertname="LatchkeyDisconnectFailed"}', value: 1}
 
+  - name: an emergency, step by step
+    interval: 1m
+    input_series:
+      - {series: 'latchkey_emergency_sign_ins_total{instance="a",region="west",outcome="refused"}', values: 0x19 1x80}
+      - {series: 'latchkey_emergency_sign_ins_total{instance="a",region="west",outcome="ok"}', values: 0x21 1x78}
+      - {series: 'latchkey_extension_requests_total{instance="a",region="west",state="waiting"}', values: 0x39 1x60}
+      - {series: 'latchkey_extension_requests_total{instance="a",region="west",state="extended"}', values: 0x41 1x58}
+      - {series: 'latchkey_extension_left_seconds{instance="a",region="west"}', values: 0x41 2400-60x40 0x17}
+      - {series: 'latchkey_extension_left_seconds{instance="b",region="west"}', values: 0x100}
+    promql_expr_test:
+      - expr: count by (alertname, region) (ALERTS{alertstate="firing"})
+        eval_time: 19m
+        exp_samples: []
+      - expr: count by (alertname, region) (ALERTS{alertstate="firing"})
+        eval_time: 21m
+        exp_samples:
+          - {labels: '{alertname="LatchkeyEmergencySignInRefused",region="west"}', value: 1}
+      - expr: count by (alertname, region) (ALERTS{alertstate="firing"})
+        eval_time: 23m
+        exp_samples:
+          - {labels: '{alertname="LatchkeyEmergencySignInRefused",region="west"}', value: 1}
+          - {labels: '{alertname="LatchkeyEmergencySignIn",region="west"}', value: 1}
+      - expr: count by (alertname, region) (ALERTS{alertstate="firing"})
+        eval_time: 41m
+        exp_samples:
+          - {labels: '{alertname="LatchkeyExtensionRequested",region="west"}', value: 1}
+      - expr: count by (alertname, region) (ALERTS{alertstate="firing"})
+        eval_time: 60m
+        exp_samples:
+          - {labels: '{alertname="LatchkeyExtended",region="west"}', value: 1}
+      - expr: count by (alertname, region) (ALERTS{alertstate="firing"})
+        eval_time: 75m
+        exp_samples:
+          - {labels: '{alertname="LatchkeyExtended",region="west"}', value: 1}
+          - {labels: '{alertname="LatchkeyExtensionEnding",region="west"}', value: 1}
+      - expr: count by (alertname, region) (ALERTS{alertstate="firing"})
+        eval_time: 85m
+        exp_samples: []
+
+  - name: an emergency that the cut hid
+    interval: 1m
+    input_series:
+      - {series: 'latchkey_emergency_sign_ins_total{instance="a",region="west",outcome="ok"}', values: 0x10 _x60 2x30}
+      - {series: 'latchkey_extension_requests_total{instance="a",region="west",state="extended"}', values: 0x10 _x60 1x30}
+    promql_expr_test:
+      - expr: count by (alertname, region) (ALERTS{alertstate="firing"})
+        eval_time: 73m
+        exp_samples:
+          - {labels: '{alertname="LatchkeyEmergencySignIn",region="west"}', value: 1}
+          - {labels: '{alertname="LatchkeyExtensionRequested",region="west"}', value: 1}
+      - expr: count by (alertname, region) (ALERTS{alertstate="firing"})
+        eval_time: 95m
+        exp_samples: []
+
   - name: restarts and ordinary traffic
     interval: 1m
     input_series:

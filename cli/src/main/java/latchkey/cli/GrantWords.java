@@ -19,6 +19,7 @@ final class GrantWords {
     add(words, "coming from", joined(grant.fromAddresses(), null));
     add(words, "from", grant.from());
     add(words, "until", grant.until());
+    add(words, "only in", Boolean.TRUE.equals(grant.emergency()) ? "an emergency" : null);
     GrantSpec.OnRequestSpec asked = grant.onRequest();
     if (asked != null) {
       add(words, "on request for up to", asked.longest());

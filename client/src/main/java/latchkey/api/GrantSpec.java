@@ -31,4 +31,20 @@ public record GrantSpec(
       String name, List<String> principalGroups, List<String> deviceGroups, String role) {
     this(name, principalGroups, deviceGroups, role, null, null, null, null, null, null, null, null);
   }
+
+  public GrantSpec forEmergencies() {
+    return new GrantSpec(
+        name,
+        principalGroups,
+        deviceGroups,
+        role,
+        principals,
+        devices,
+        allDeviceGroups,
+        fromAddresses,
+        from,
+        until,
+        onRequest,
+        true);
+  }
 }

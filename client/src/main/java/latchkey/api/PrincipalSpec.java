@@ -88,6 +88,24 @@ public record PrincipalSpec(
     return new PrincipalSpec(name, "job", groups, null, null, null, keys, null, null);
   }
 
+  public PrincipalSpec withEmergencyAccess(List<String> sshKeys, List<String> rights) {
+    return new PrincipalSpec(
+        name,
+        kind,
+        groups,
+        admin,
+        passwordHash,
+        totpSecret,
+        keys,
+        rights,
+        inviteGroups,
+        syncGroups,
+        sso,
+        synced,
+        aliases,
+        sshKeys);
+  }
+
   @Override
   public String toString() {
     return "PrincipalSpec[" + name + "]";

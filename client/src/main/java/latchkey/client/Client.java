@@ -566,6 +566,10 @@ public final class Client {
     if (waitAskedS(failure) > 0) {
       return 3;
     }
+    if (failure instanceof ProblemException told
+        && told.problem().code().equals(Refusal.OTHER_REGION.code())) {
+      return -1; // Even the silence of an emergency's own region says more.
+    }
     if (isFromACut(failure) || isPastTheCeiling(failure)) {
       return 2;
     }

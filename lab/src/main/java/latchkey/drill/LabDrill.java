@@ -58,6 +58,7 @@ public record LabDrill(
       progress.accept(
           "Signing in, and writing " + workload.fleet().standingMarks() + " standing marks");
       List<Intruder> intruders = intruders(lab.file());
+      List<NightShift> shifts = nightShifts(lab.file());
       var arguments = new ArrayList<>(partArguments);
       arguments.addAll(List.of("--cluster=" + LabFile.in(dir), "--source-addresses"));
       int parts = parts(lab.file());
@@ -71,9 +72,11 @@ public record LabDrill(
       long endUs = Clock.micros(workload.durationS());
       var shutOuts =
           intruders.stream().map(it -> Background.start(() -> it.run(clock, endUs))).toList();
+      var nights = shifts.stream().map(it -> Background.start(() -> it.run(clock, endUs))).toList();
       var observed = new ArrayList<>(observe(lab, load, clock, folder));
       shutOuts.forEach(shutOut -> observed.add(shutOut.join()));
 
+      nights.forEach(night -> observed.add(night.join()));
       History history = load.history();
       progress.accept("Searching the audit log");
       observed.add(AuditSearch.of(history, lab.file()));
@@ -96,6 +99,17 @@ public record LabDrill(
       }
     }
     return intruders;
+  }
+
+  private List<NightShift> nightShifts(LabFile lab) throws IOException {
+    var shifts = new ArrayList<NightShift>();
+    for (Fault fault : workload.faults()) {
+      if (fault.action() == Fault.Action.ON_CALL) {
+        shifts.add(new NightShift(lab, fault, shifts.size()));
+        shifts.getLast().getKeys();
+      }
+    }
+    return shifts;
   }
 
   private int parts(LabFile lab) {

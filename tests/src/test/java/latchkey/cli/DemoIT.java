@@ -26,7 +26,7 @@ class DemoIT {
     Launcher.Result demo = Launcher.run(dir, "demo");
 
     assertThat(demo.output())
-        .contains("no (already_used)", "no (revoked)", "Every answer was right")
+        .contains("no (already_used)", "no (revoked)", "no (not_cut)", "Every answer was right")
         .doesNotContain("FAIL");
     assertThat(demo.status()).isZero();
     assertThat(Launcher.processesIn(dir)).isEmpty();

@@ -9,6 +9,7 @@ import latchkey.drill.history.Entry;
 import latchkey.drill.history.FaultSpan;
 import latchkey.drill.history.History;
 import latchkey.drill.history.Lateness;
+import latchkey.drill.history.Night;
 import latchkey.drill.history.Search;
 import latchkey.drill.history.Session;
 import latchkey.drill.history.ShutOut;
@@ -32,6 +33,7 @@ public final class Checker {
   private final List<FaultSpan> faults = new ArrayList<>();
   private final List<Search> searches = new ArrayList<>();
   private final List<ShutOut> shutOuts = new ArrayList<>();
+  private final List<Night> nights = new ArrayList<>();
   private final Marks marks = new Marks();
   private final Commit commit = new Commit();
   private long sessions;
@@ -61,6 +63,7 @@ public final class Checker {
       case FaultSpan fault -> faults.add(fault);
       case Search search -> searches.add(search);
       case ShutOut shutOut -> shutOuts.add(shutOut);
+      case Night night -> nights.add(night);
       case Change change -> {
         changes.add(change);
         marks.learn(change);
@@ -118,6 +121,7 @@ public final class Checker {
     var changeCheck = new ChangeCheck(cluster, credentials, judge);
     changeCheck.check(changes);
     shutOuts.forEach(new ShutOutCheck(cluster, findings)::check);
+    nights.forEach(night -> new NightCheck(cluster, findings, night).check());
     changeCheck.checkOrder(marks.changes());
     for (var audit : audits) {
       signIns.forEach(audit::check);

@@ -53,6 +53,7 @@ record Damage(Run run, List<FaultSpan> faults) {
           DRAIN,
           DRAIN_LOST,
           OVERLOAD,
+          ON_CALL,
           LOCK_HERE ->
           false;
     };

@@ -65,7 +65,12 @@ public record Fault(
     DRAIN_LOST,
     /** One change adds many new devices to a region. That excuses nothing. */
     @Since(7)
-    IMPORT;
+    IMPORT,
+    /**
+     * Two engineers of the drill's own use emergency access in the region. That excuses nothing.
+     */
+    @Since(7)
+    ON_CALL;
 
     public boolean isADrain() {
       return this == DRAIN || this == DRAIN_LOST;

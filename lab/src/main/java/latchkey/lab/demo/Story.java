@@ -1,15 +1,18 @@
 package latchkey.lab.demo;
 
+import static latchkey.lab.OnCallEngineer.REPAIR;
 import static latchkey.lab.demo.Answer.YES;
 import static latchkey.lab.demo.Answer.no;
 
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import latchkey.api.EmergencyCalls.SignatureRequest;
 import latchkey.client.Transport;
 import latchkey.config.LabFile;
 import latchkey.lab.Folders;
 import latchkey.lab.Lab;
+import latchkey.lab.OnCallEngineer;
 import latchkey.model.Refusal;
 import latchkey.runtime.Patience;
 
@@ -32,6 +35,7 @@ final class Story {
   private final User job;
   private final Terminal engineersShell;
   private final Terminal jobsShell;
+  private final OnCallEngineer onCall = new OnCallEngineer("on-call");
 
   Story(Lab lab, Transport transport, Narrator narrator) {
     this.lab = lab;
@@ -59,7 +63,7 @@ final class Story {
     runWithoutFaults();
     cut();
     restart();
-    heal();
+    heal(signInByKey());
   }
 
   private void logIn() {
@@ -128,6 +132,10 @@ final class Story {
 
   private void cut() {
     tell.chapter("A cut region keeps serving, but changes nothing");
+    tell.expect(
+        "Beforehand, the admin gives on-call an SSH key",
+        YES,
+        admin.applies(west, OnCallEngineer.adding(List.of(onCall))));
     tell.act("West is cut off, silently, and notices", this::cutOffWest);
     tell.expect("engineer-0 runs 'show version'", YES, () -> engineersShell.run(west, SHOW));
     User laterJob = job(1);
@@ -155,7 +163,28 @@ final class Story {
         () -> engineersShell.run(west, SHOW));
   }
 
-  private void heal() {
+  private Terminal signInByKey() {
+    tell.chapter("In a cut, the engineer on call signs in by SSH key");
+    User user = User.onCall(transport, onCall);
+    SignatureRequest signed =
+        tell.make(
+            "on-call signs a challenge of west's",
+            () -> onCall.proofFor(user.inAnEmergency(west)).join());
+    tell.expect("on-call sends that and a password", YES, user.signsInBy(signed, west));
+    tell.expect(
+        "The signature is sent again", no(Refusal.BAD_CREDENTIALS), user.signsInBy(signed, west));
+    tell.expect("on-call mints a token", YES, user.mints(west, router));
+    var shell = new Terminal(router, user.loginName(), "tty4");
+    tell.expect("It logs in as " + user.loginName(), YES, () -> shell.logIn(west, user.token()));
+    tell.expect("Its emergency grant permits '" + REPAIR + "'", YES, () -> shell.run(west, REPAIR));
+    tell.expect(
+        "Only its ordinary grant has 'show version'",
+        no(Refusal.RULE),
+        () -> shell.run(west, SHOW));
+    return shell;
+  }
+
+  private void heal(Terminal emergencyShell) {
     tell.chapter("The heal brings the missed revocation");
     tell.act("The cut heals", () -> lab.heal("west"));
     tell.expectWithin(
@@ -169,6 +198,11 @@ final class Story {
         });
     tell.expect(
         "engineer-0 mints another token", no(Refusal.REVOKED), engineer.mints(west, router));
+    tell.expectWithin(
+        "on-call keeps using the emergency shell (limit 10 s)",
+        DENY_AFTER_HEAL,
+        no(Refusal.NOT_CUT),
+        () -> emergencyShell.run(west, REPAIR));
   }
 
   private void logIn(User user, Terminal terminal) {
@@ -178,6 +212,7 @@ final class Story {
   }
 
   private void cutOffWest() {
+    Patience.sleep(DENY_WHEN_CONNECTED); // The admin's last change must get there first.
     lab.cut("west");
     Patience.await(
         Duration.ofSeconds(30),

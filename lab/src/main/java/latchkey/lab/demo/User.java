@@ -3,13 +3,17 @@ package latchkey.lab.demo;
 import java.net.URI;
 import java.util.List;
 import java.util.function.Supplier;
+import latchkey.api.ChangesRequest;
+import latchkey.api.EmergencyCalls.SignatureRequest;
 import latchkey.api.MarkSpec;
 import latchkey.api.MarksRequest;
 import latchkey.api.SignInRequest;
 import latchkey.api.SubjectKind;
 import latchkey.client.Client;
+import latchkey.client.EmergencyClient;
 import latchkey.client.Transport;
 import latchkey.config.LabFile;
+import latchkey.lab.OnCallEngineer;
 
 /**
  * An engineer or a job at the API. A method gives one request, which may be asked more than once:
@@ -45,6 +49,16 @@ final class User {
                 engineer.name(), engineer.password(), code, Client.newRequestId()));
   }
 
+  /** One who has no code, and signs in by {@link #signsInBy}. */
+  static User onCall(Transport transport, OnCallEngineer engineer) {
+    return new User(
+        transport,
+        engineer.name,
+        () -> {
+          throw new IllegalStateException(engineer.name + " has no code");
+        });
+  }
+
   /** The token that was minted last. */
   String token() {
     return token;
@@ -58,6 +72,19 @@ final class User {
   Supplier<Answer> signsIn(LabFile.Server server) {
     SignInRequest request = proof.get();
     return () -> Answer.to(at(server).signIn(request), reply -> credential = reply.credential());
+  }
+
+  Supplier<Answer> signsInBy(SignatureRequest signed, LabFile.Server server) {
+    return () ->
+        Answer.to(inAnEmergency(server).signIn(signed), reply -> credential = reply.credential());
+  }
+
+  Supplier<Answer> applies(LabFile.Server server, ChangesRequest change) {
+    return () -> Answer.toChange(at(server).apply(credential, change));
+  }
+
+  EmergencyClient inAnEmergency(LabFile.Server server) {
+    return new EmergencyClient(transport, URI.create(server.api()));
   }
 
   Supplier<Answer> mints(LabFile.Server server, LabFile.Device device) {

@@ -25,6 +25,7 @@ import latchkey.model.Names;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.model.credentials.Emergency;
 import latchkey.model.credentials.JobKey;
 import latchkey.model.credentials.Keyring;
 import latchkey.model.credentials.Totp;
@@ -229,6 +230,10 @@ final class Specs {
     Subject key = Subject.parse(Subject.Kind.KEY, required(spec.id(), "id"));
     if (!key.principal().equals(job)) {
       throw Refused.invalid("The id " + key.id() + " is that of another job's key.");
+    }
+    if (Emergency.in(key.serial()) != null) {
+      throw Refused.invalid(
+          "The id " + key.id() + " is reserved. Make a key with: latchkey new job");
     }
     if (!required(spec.hash(), "hash").matches("\\p{XDigit}{64}")) {
       throw Refused.invalid("A key's hash is its SHA-256, as 64 hexadecimal digits.");

@@ -335,7 +335,7 @@ public final class Authorizer {
 
   private CompletableFuture<?> underALeaseAndNoDoubt(Line line, long startMs) {
     return core.loop
-        .call(() -> core.lease.require(Core.HOLD_MS))
+        .call(() -> core.emergency.requireLeaseFor(line, Core.HOLD_MS))
         .thenCompose(
             _ -> core.foresight.outwaitDoubts(line.user(), line.device(), startMs + Core.HOLD_MS));
   }
@@ -369,7 +369,10 @@ public final class Authorizer {
     return asker.device().platform().checksAreAdvice()
         ? core.foresight
             .estate()
-            .rights(line.user(), line.device(), Occasion.at(core.lease.timeMs()))
+            .rights(
+                line.user(),
+                line.device(),
+                Occasion.at(core.lease.timeMs()).inAnEmergency(line.isForAnEmergency()))
         : rightsOn(asker);
   }
 

@@ -2,9 +2,11 @@ package latchkey.simulation.check;
 
 import static latchkey.simulation.Invariant.AN_UNSTOPPABLE_SHELL_IS_LISTED;
 
+import java.util.Map;
 import latchkey.simulation.world.Change;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Listing;
+import latchkey.simulation.world.OnCall;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 
@@ -58,6 +60,11 @@ public final class Checker {
     new NameCheck(judge, names, lines).checkHistory();
     new RedemptionCheck(judge, history, revocations, names, lines, world.tally()).checkHistory();
     new SignInCheck(judge, history, revocations, world.tally()).checkHistory();
+  }
+
+  /** Call it after {@link #checkHistory}. It adds how often each rule was put to the test. */
+  public void checkEmergencies(OnCall onCall, Map<EmergencyCheck.Rule, Long> tested) {
+    new EmergencyCheck(world, truth, onCall, tested).checkHistory();
   }
 
   /** For an open shell that nothing can stop. Only a stop that may pass for its own hides it. */

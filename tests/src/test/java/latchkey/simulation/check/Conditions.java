@@ -29,6 +29,9 @@ final class Conditions {
   /** No round that it sent within the ceiling can have found a majority. */
   final Timeline pastCeiling = new Timeline();
 
+  /** No round that it has just sent can have found a majority. */
+  final Timeline cutOff = new Timeline();
+
   /** Neither a path to a directory member nor such a member is slow. */
   final Timeline fast = new Timeline();
 
@@ -80,6 +83,7 @@ final class Conditions {
     calm.set(nowMs, isCalm);
     confirming.set(nowMs, isCalm && isConnected);
     pastCeiling.set(nowMs, nowMs - lastPossibleConfirmationMs() > ceilingMs + CLOCK_SLACK_MS);
+    cutOff.set(nowMs, nowMs > lastPossibleConfirmationMs());
     fast.set(nowMs, !anySlow);
   }
 

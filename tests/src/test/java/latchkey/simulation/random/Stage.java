@@ -86,7 +86,10 @@ final class Stage {
   }
 
   void cutOff(Region region) {
-    long forMs = chance.between(500, 20_000);
+    cutOff(region, chance.between(500, 20_000));
+  }
+
+  void cutOff(Region region, long forMs) {
     tell("cut off " + region + " for " + forMs + " ms");
     world.cutOff(region);
     undo(

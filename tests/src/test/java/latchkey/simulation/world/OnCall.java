@@ -21,11 +21,14 @@ public final class OnCall {
   /** A signed challenge, and the run of the server that drew it. */
   public record Proof(String user, String challenge, SshSignature signature, Server by, long run) {}
 
-  /** One use of a proof. */
-  public record KeySignIn(Proof proof, Attempt<SignedIn> attempt) {}
+  /** One use of a proof, and the run of the server that it was sent to. */
+  public record KeySignIn(Proof proof, long run, Attempt<SignedIn> attempt) {}
 
   /** One request to extend. */
   public record Extend(SignedIn by, Duration duration, Attempt<Extensions.Answer> attempt) {}
+
+  /** One command of an emergency shell's. */
+  public record Command(Shell shell, String text, Attempt<?> attempt) {}
 
   /** Only the emergency role permits it. */
   public static final String REPAIR = "reload";
@@ -43,6 +46,7 @@ public final class OnCall {
 
   public final List<KeySignIn> signIns = new ArrayList<>();
   public final List<Extend> extensions = new ArrayList<>();
+  public final List<Command> commands = new ArrayList<>();
   public final History history = new History();
 
   public static List<Edit> edits() {
@@ -97,7 +101,7 @@ public final class OnCall {
                     .emergencySignIns()
                     .signIn(proof.user(), proof.challenge(), proof.signature(), password, source),
             _ -> Outcome.SIGNED_IN);
-    signIns.add(new KeySignIn(proof, attempt));
+    signIns.add(new KeySignIn(proof, server.runs(), attempt));
     return attempt;
   }
 
@@ -113,6 +117,10 @@ public final class OnCall {
     Shell shell = history.shell(server, mint, "tty" + history.nextNumber(), Client.JUMP_HOST);
     shell.redeemAt(server).awaitYes();
     return shell;
+  }
+
+  public void run(Server server, Shell shell, String text) {
+    commands.add(new Command(shell, text, shell.runAt(server, text)));
   }
 
   public Attempt<Extensions.Answer> extend(Server server, SignedIn by, Duration duration) {

@@ -1,0 +1,207 @@
+package latchkey.simulation.check;
+
+import static latchkey.simulation.check.Conditions.CLOCK_SLACK_MS;
+import static latchkey.simulation.check.Conditions.HEAL_MS;
+
+import java.util.List;
+import java.util.Map;
+import latchkey.model.credentials.SignIn;
+import latchkey.model.marks.Mark;
+import latchkey.model.marks.Subject;
+import latchkey.simulation.world.Attempt;
+import latchkey.simulation.world.Change;
+import latchkey.simulation.world.History;
+import latchkey.simulation.world.OnCall;
+import latchkey.simulation.world.Outcome;
+import latchkey.simulation.world.Region;
+import latchkey.simulation.world.World;
+
+/** P18, by what the network and the processes really went through. */
+public final class EmergencyCheck {
+  /** What must hold of every emergency request. */
+  public enum Rule {
+    A_SIGNATURE_WORKS_ONCE_AT_ITS_SERVER,
+    A_CONNECTED_REGION_SIGNS_NOBODY_IN,
+    THE_HEAL_ENDS_IT_FOR_GOOD,
+    IT_WORKS_ONLY_IN_ITS_REGION,
+    IT_HAS_ONLY_EMERGENCY_GRANTS,
+    MARKS_BIND_IT,
+    PAST_THE_CEILING_IT_NEEDS_TWO_PEOPLE,
+    A_CALM_CUT_SERVES_IT,
+    AN_EXTENSION_SERVES_IT
+  }
+
+  /** How long a witness may still take a request that its server has given up. */
+  private static final long LATE_REQUEST_MS = 10_000;
+
+  private final World world;
+  private final Truth truth;
+  private final OnCall onCall;
+  private final Map<Rule, Long> tested;
+
+  EmergencyCheck(World world, Truth truth, OnCall onCall, Map<Rule, Long> tested) {
+    this.world = world;
+    this.truth = truth;
+    this.onCall = onCall;
+    this.tested = tested;
+  }
+
+  void checkHistory() {
+    onCall.signIns.forEach(this::check);
+    onCall.history.mints.forEach(mint -> checkUse(mint.attempt(), mint));
+    onCall.history.logins.forEach(
+        login -> login.copies.forEach(copy -> checkUse(copy, login.mint())));
+    for (OnCall.Command command : onCall.commands) {
+      if (command.text().equals(OnCall.REPAIR)) {
+        checkUse(command.attempt(), command.shell().mint());
+        checkServed(command.attempt(), command.shell().mint());
+      } else {
+        deny(Rule.IT_HAS_ONLY_EMERGENCY_GRANTS, command.attempt());
+      }
+    }
+  }
+
+  private void check(OnCall.KeySignIn signIn) {
+    Attempt<?> attempt = signIn.attempt();
+    OnCall.Proof proof = signIn.proof();
+    if (attempt.server() != proof.by()
+        || signIn.run() != proof.run()
+        || onCall.signIns.stream()
+            .anyMatch(
+                it ->
+                    !it.equals(signIn)
+                        && it.proof().equals(proof)
+                        && it.attempt().outcome().isYes())) {
+      deny(Rule.A_SIGNATURE_WORKS_ONCE_AT_ITS_SERVER, attempt);
+    }
+    if (conditionsOf(attempt)
+        .confirming
+        .heldThroughout(attempt.beganMs() - HEAL_MS, attempt.endedMs())) {
+      deny(Rule.A_CONNECTED_REGION_SIGNS_NOBODY_IN, attempt);
+    }
+  }
+
+  private void checkUse(Attempt<?> use, History.Mint mint) {
+    Attempt<?> signedIn = attemptOf(mint.signIn());
+    Conditions conditions = conditionsOf(signedIn);
+    if (!isAtHome(use, mint)) {
+      deny(Rule.IT_WORKS_ONLY_IN_ITS_REGION, use);
+    }
+    if (hasHealed(conditions, signedIn.endedMs(), use)) {
+      deny(Rule.THE_HEAL_ENDS_IT_FOR_GOOD, use);
+    }
+    long binding = truth.bindingIndex(use, use.endedMs());
+    if (marksOn(mint.signIn()).stream()
+        .anyMatch(
+            it ->
+                it.saved() != null
+                    && mint.signIn().epoch() < it.index()
+                    && it.index() <= binding)) {
+      deny(Rule.MARKS_BIND_IT, use);
+    }
+    if (conditions.pastCeiling.heldThroughout(use.beganMs(), use.endedMs())
+        && !mayBeExtended(signedIn.server().region(), use)) {
+      deny(Rule.PAST_THE_CEILING_IT_NEEDS_TWO_PEOPLE, use);
+    }
+  }
+
+  /** A command of a sign-in that no mark can have hit, in a cut that has gone on since. */
+  private void checkServed(Attempt<?> command, History.Mint mint) {
+    Attempt<?> signedIn = attemptOf(mint.signIn());
+    Conditions conditions = conditionsOf(signedIn);
+    if (!isAtHome(command, mint)
+        || !conditions.cutOff.heldThroughout(signedIn.sentMs() - HEAL_MS / 2, command.endedMs())
+        || !conditions.calm.heldThroughout(
+            command.sentMs() - HEAL_MS, command.endedMs() + Checker.SAMPLING_MS)
+        || marksOn(mint.signIn()).stream().anyMatch(it -> it.firstSentMs() <= command.endedMs())) {
+      return;
+    }
+    long ceilingMs = world.settings().stalenessCeiling().toMillis();
+    if (isSurelyExtended(conditions, command)) {
+      require(Rule.AN_EXTENSION_SERVES_IT, command.outcome().isYes(), command);
+    } else if (conditions.confirming.lastHeldFor(HEAL_MS, command.endedMs())
+        > command.endedMs() - ceilingMs + HEAL_MS) {
+      require(Rule.A_CALM_CUT_SERVES_IT, command.outcome().isYes(), command);
+    }
+  }
+
+  private boolean mayBeExtended(Region region, Attempt<?> use) {
+    List<OnCall.Extend> possible =
+        onCall.extensions.stream()
+            .filter(it -> it.attempt().server().region() == region)
+            .filter(it -> OnCall.mayExtend(it.by().signIn().principal()))
+            .filter(it -> it.attempt().outcome().isYes() || !it.attempt().outcome().isDecided())
+            .filter(it -> it.attempt().beganMs() <= use.endedMs())
+            .filter(it -> !hasHealed(truth.of(region), it.attempt().endedMs(), use))
+            .toList();
+    return possible.stream()
+        .anyMatch(one -> possible.stream().anyMatch(other -> mayCover(one, other, use.beganMs())));
+  }
+
+  private static boolean mayCover(OnCall.Extend one, OnCall.Extend other, long timeMs) {
+    long forMs = Math.min(one.duration().toMillis(), other.duration().toMillis());
+    return !one.by().signIn().principal().equals(other.by().signIn().principal())
+        && timeMs <= Math.max(takenByMs(one), takenByMs(other)) + forMs + 2 * CLOCK_SLACK_MS;
+  }
+
+  private static long takenByMs(OnCall.Extend request) {
+    Attempt<?> attempt = request.attempt();
+    return Math.min(attempt.endedMs(), Long.MAX_VALUE / 2)
+        + (attempt.outcome().isYes() ? 0 : LATE_REQUEST_MS);
+  }
+
+  private boolean isSurelyExtended(Conditions conditions, Attempt<?> command) {
+    long shortestMs =
+        onCall.extensions.stream().mapToLong(it -> it.duration().toMillis()).min().orElse(0);
+    return onCall.extensions.stream()
+        .map(OnCall.Extend::attempt)
+        .filter(it -> it.outcome() == Outcome.SAVED && conditionsOf(it) == conditions)
+        .anyMatch(
+            it ->
+                it.endedMs() < command.sentMs()
+                    && command.endedMs() < it.sentMs() + shortestMs - CLOCK_SLACK_MS
+                    && conditions.cutOff.heldThroughout(
+                        it.sentMs() - HEAL_MS / 2, command.endedMs()));
+  }
+
+  private static boolean hasHealed(Conditions conditions, long sinceMs, Attempt<?> use) {
+    return conditions.confirming.lastHeldFor(HEAL_MS, use.beganMs()) - HEAL_MS > sinceMs;
+  }
+
+  private boolean isAtHome(Attempt<?> use, History.Mint mint) {
+    Region home = attemptOf(mint.signIn()).server().region();
+    return use.server().region() == home && mint.device().region().equals(home.label());
+  }
+
+  private List<Change> marksOn(SignIn signIn) {
+    List<Subject> subjects = List.of(signIn.subject(), Subject.principal(signIn.principal()));
+    return world.history().changes.stream()
+        .filter(it -> it.marks.stream().map(Mark::subject).anyMatch(subjects::contains))
+        .toList();
+  }
+
+  private Attempt<?> attemptOf(SignIn signIn) {
+    return onCall.signIns.stream()
+        .map(OnCall.KeySignIn::attempt)
+        .filter(it -> it.outcome().isYes() && it.value().signIn().equals(signIn))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Conditions conditionsOf(Attempt<?> attempt) {
+    return truth.of(attempt.server().region());
+  }
+
+  private void deny(Rule rule, Attempt<?> attempt) {
+    if (attempt.outcome().isDecided()) {
+      require(rule, !attempt.outcome().isYes(), attempt);
+    }
+  }
+
+  private void require(Rule rule, boolean holds, Attempt<?> attempt) {
+    tested.merge(rule, 1L, Long::sum);
+    if (!holds) {
+      throw new AssertionError(rule + ": " + attempt);
+    }
+  }
+}
