@@ -233,6 +233,20 @@ public final class Estate {
     return who == null || where == null ? null : policy.rights(who.principal(), where, occasion);
   }
 
+  /**
+   * True only if both have the same devices, and give a principal the same {@link #rights}. It is
+   * quick, and true after most edits of grants.
+   *
+   * @param signature from {@link Policy#signatureOf}
+   */
+  @SuppressWarnings("ReferenceEquality") // An edit keeps the tables that it leaves alone.
+  public boolean givesTheSameAs(Estate other, long signature) {
+    return accounts == other.accounts
+        && devices == other.devices
+        && byPrefix == other.byPrefix
+        && policy.givesTheSameAs(other.policy, signature);
+  }
+
   /** The privilege level of the one on the other, or {@link Policy#NO_ROLE}. */
   public int privilege(String principal, String device, Occasion occasion) {
     Account who = accounts.get(principal);

@@ -18,7 +18,12 @@ import latchkey.model.estate.Principal;
 /** Finds the roles that grants give, at a cost that other groups' grants do not add to. */
 final class GrantIndex {
   static final GrantIndex EMPTY =
-      new GrantIndex(Collections.emptySortedMap(), Map.of(), new NarrowGrants(List.of()), Set.of());
+      new GrantIndex(
+          Collections.emptySortedMap(),
+          Map.of(),
+          new NarrowGrants(List.of()),
+          Set.of(),
+          GrantStamps.NONE);
 
   private final SortedMap<String, Grant> grants;
 
@@ -30,11 +35,15 @@ final class GrantIndex {
   /** The principals that an admin has put into a grant by name. */
   final Set<String> named;
 
+  final GrantStamps stamps;
+
   private GrantIndex(
       SortedMap<String, Grant> grants,
       Map<String, RolesByDevices> roles,
       NarrowGrants narrow,
-      Set<String> named) {
+      Set<String> named,
+      GrantStamps stamps) {
+    this.stamps = stamps;
     this.grants = grants;
     this.roles = roles;
     this.narrow = narrow;
@@ -52,7 +61,7 @@ final class GrantIndex {
     changed.stream().filter(Grant::isPlain).forEach(it -> groups.addAll(it.principalGroups()));
     Map<String, RolesByDevices> nextRoles = groups.isEmpty() ? roles : rolesIn(next, groups);
     if (changed.stream().allMatch(Grant::isPlain)) {
-      return new GrantIndex(next, nextRoles, narrow, named);
+      return new GrantIndex(next, nextRoles, narrow, named, stamps.after(changed));
     }
     List<Grant> others = next.values().stream().filter(it -> !it.isPlain()).toList();
     Set<String> nextNamed =
@@ -60,7 +69,8 @@ final class GrantIndex {
             .filter(it -> it.request().isEmpty())
             .flatMap(Grant::namedPrincipals)
             .collect(toSet());
-    return new GrantIndex(next, nextRoles, new NarrowGrants(others), nextNamed);
+    return new GrantIndex(
+        next, nextRoles, new NarrowGrants(others), nextNamed, stamps.after(changed));
   }
 
   /** The grants that only one side has. Both are in the order of their names. */

@@ -159,6 +159,17 @@ public final class Policy {
     return index().narrow.periodOf(timeMs);
   }
 
+  /** What {@link #givesTheSameAs} needs to know of a principal. */
+  public static long signatureOf(Principal principal) {
+    return GrantStamps.slotsOf(principal);
+  }
+
+  /** True only if both give a principal of this signature the same rights, anywhere and ever. */
+  @SuppressWarnings("ReferenceEquality") // Later policies share it while their roles are equal.
+  public boolean givesTheSameAs(Policy other, long signature) {
+    return compiled == other.compiled && index().stamps.agreeWith(other.index().stamps, signature);
+  }
+
   /** Whether an admin has put the principal into a grant by name. */
   public boolean names(Principal principal) {
     return index().named.contains(principal.name());

@@ -9,10 +9,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import latchkey.feed.Knowledge;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
+import latchkey.model.estate.Account;
 import latchkey.model.estate.Device;
 import latchkey.model.estate.Estate;
 import latchkey.model.marks.Minted;
 import latchkey.model.platforms.Line;
+import latchkey.model.policy.Policy;
 import latchkey.model.policy.Rights;
 import latchkey.server.Core;
 import latchkey.store.logins.LineSummary;
@@ -63,7 +65,31 @@ public final class LineCache {
         String remoteAddress,
         List<String> from,
         int period,
-        Rights rights) {}
+        long signature,
+        Rights rights) {
+      /** Null if the other estate may say something else. */
+      @Nullable Worked carriedTo(Estate other, long timeMs) {
+        return period == estate.policy().periodOf(timeMs) && other.givesTheSameAs(estate, signature)
+            ? new Worked(
+                other,
+                device,
+                address,
+                remoteAddress,
+                from,
+                other.policy().periodOf(timeMs),
+                signature,
+                rights)
+            : null;
+      }
+
+      boolean isFor(Asker asker, List<String> addresses, long timeMs) {
+        return device.equals(asker.device())
+            && address.equals(asker.address())
+            && period == estate.policy().periodOf(timeMs)
+            && from.equals(addresses)
+            && remoteAddress.equals(asker.remoteAddress());
+      }
+    }
 
     /** Set before it leaves the cache, which it never enters again. */
     private volatile boolean isDropped;
@@ -111,26 +137,25 @@ public final class LineCache {
     }
 
     /**
-     * By the estate as it is now, and worked out again only when that changes or a grant begins or
-     * ends. Null if the user has no role, if the asker's address no longer has the record that it
-     * was named by, or if only the shard can say where the shell is from.
+     * By the estate as it is now, and worked out again only when an edit may concern this user or a
+     * grant begins or ends. Null if the user has no role, if the asker's address no longer has the
+     * record that it was named by, or if only the shard can say where the shell is from.
      */
     @Nullable Rights rights(Estate estate, Asker asker, long timeMs) {
       Worked known = worked;
       List<String> addresses = from;
-      int period = estate.policy().periodOf(timeMs);
       if (known != null
-          && known.estate() == estate
-          && known.device().equals(asker.device())
-          && known.address().equals(asker.address())
-          && known.period() == period
-          && known.from().equals(addresses)
-          && known.remoteAddress().equals(asker.remoteAddress())) {
+          && known.isFor(asker, addresses, timeMs)
+          && (known.estate() == estate
+              || estate.givesTheSameAs(known.estate(), known.signature()))) {
         return known.rights();
       }
       var logins = new LoginAddresses(addresses, estate, asker, timeMs);
       Rights rights = logins.needsTheShard() ? null : logins.rights();
-      if (rights == null || !asker.device().equals(estate.deviceAt(asker.address()))) {
+      Account account = estate.accounts().get(asker.line().user());
+      if (rights == null
+          || account == null
+          || !asker.device().equals(estate.deviceAt(asker.address()))) {
         return null;
       }
       worked =
@@ -140,7 +165,8 @@ public final class LineCache {
               asker.address(),
               asker.remoteAddress(),
               addresses,
-              period,
+              estate.policy().periodOf(timeMs),
+              Policy.signatureOf(account.principal()),
               rights);
       if (isDropped) {
         worked = null;
@@ -148,11 +174,11 @@ public final class LineCache {
       return rights;
     }
 
-    /** An idle entry would otherwise hold a whole former estate in memory. */
-    private void releaseAllBut(Estate estate) {
+    /** An entry would otherwise hold a whole former estate in memory. */
+    private void moveOnTo(Estate estate, long timeMs) {
       Worked known = worked;
       if (known != null && known.estate() != estate) {
-        worked = null;
+        worked = known.carriedTo(estate, timeMs);
       }
     }
   }
@@ -323,11 +349,12 @@ public final class LineCache {
   private void sweep(Iterator<Map.Entry<Line, Entry>> rest) {
     long nowMs = core.loop.monotonicMs();
     Estate estate = core.view().estate();
+    long timeMs = core.lease.timeAt(nowMs);
     boolean drained = !core.view().drains().all().isEmpty();
     for (int i = 0; i < SWEPT_AT_A_TIME && rest.hasNext(); i++) {
       Map.Entry<Line, Entry> next = rest.next();
       Entry entry = next.getValue();
-      entry.releaseAllBut(estate);
+      entry.moveOnTo(estate, timeMs);
       if (!holds(next.getKey(), entry, nowMs)
           || (entry.expiresAtMs != Long.MAX_VALUE && drained && !mayKeep(next.getKey()))
           || (entry.seemsStopped && nowMs - entry.usedAtMs > AFTER_THE_LAST_STOP_MS)) {
