@@ -1,10 +1,5 @@
 package latchkey.export;
 
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
@@ -13,6 +8,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Supplier;
 import latchkey.audit.Batch;
 import latchkey.audit.Extent;
@@ -52,7 +52,8 @@ final class Exporter implements Runnable {
   private volatile boolean hasLooked;
 
   /** Reads a backlog's next batch while the last is sent. Its thread lasts only as long as that. */
-  private final ExecutorService reader = new ThreadPoolExecutor(0, 1, 1, MINUTES, new LinkedBlockingQueue<>(), Exporters.THREADS);
+  private final ExecutorService reader =
+      new ThreadPoolExecutor(0, 1, 1, MINUTES, new LinkedBlockingQueue<>(), Exporters.THREADS);
 
   private int failures;
   private long nextComplaintNs;
@@ -109,7 +110,9 @@ final class Exporter implements Runnable {
       }
     } catch (InterruptedException stopping) {
       // What is unconfirmed is sent again after the next start.
- } finally { reader.shutdownNow(); }
+    } finally {
+      reader.shutdownNow();
+    }
   }
 
   private void deliverTo(Sink sink) throws IOException, InterruptedException {

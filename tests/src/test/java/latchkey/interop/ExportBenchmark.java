@@ -1,6 +1,5 @@
 package latchkey.interop;
 
-import latchkey.audit.disk.AuditFiles;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +14,7 @@ import latchkey.audit.Health;
 import latchkey.audit.Ranges;
 import latchkey.audit.Stock;
 import latchkey.audit.Trail;
+import latchkey.audit.disk.AuditFiles;
 import latchkey.audit.disk.Retention;
 import latchkey.audit.disk.Shelf;
 import latchkey.audit.disk.Space;
@@ -33,7 +33,8 @@ import latchkey.server.audit.Remasking;
 
 /**
  * Writes records to a server's audit log at a fixed rate, and prints each second how far behind a
- * real sink is. The arguments are the sink, the rate, and perhaps a folder of closed files to catch up with. Without those, the sink is killed for a while.
+ * real sink is. The arguments are the sink, the rate, and perhaps a folder of closed files to catch
+ * up with. Without those, the sink is killed for a while.
  */
 final class ExportBenchmark {
   private static final int KILL_AT_S = 30;
@@ -83,7 +84,11 @@ final class ExportBenchmark {
   }
 
   private static void run(
-      Daemon sink, AuditWriter writer, PrometheusRegistry metrics, int perSecond, boolean hasBacklog)
+      Daemon sink,
+      AuditWriter writer,
+      PrometheusRegistry metrics,
+      int perSecond,
+      boolean hasBacklog)
       throws IOException, InterruptedException {
     var random = new Random(1);
     long startNs = System.nanoTime();

@@ -10,7 +10,7 @@ import java.util.Arrays;
 final class Bytes {
   private static final VarHandle WORDS = byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
   private static final int MOST_DIGITS = 19;
-private static final long ONES = 0x0101_0101_0101_0101L;
+  private static final long ONES = 0x0101_0101_0101_0101L;
   private static final long MIX = 0x9e37_79b9_7f4a_7c15L;
 
   byte[] array = new byte[256];

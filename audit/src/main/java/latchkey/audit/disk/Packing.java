@@ -41,7 +41,7 @@ final class Packing {
 
   private static final Duration LONGEST_WAIT = Duration.ofHours(1);
 
-private static final String DRAFT = "packing.draft";
+  private static final String DRAFT = "packing.draft";
 
   private record Job(Volume volume, Path source, Future<?> written) {}
 
@@ -78,16 +78,21 @@ private static final String DRAFT = "packing.draft";
       return;
     }
     job = null;
-    try { if (last != null) { finish(last); } } finally {
+    try {
+      if (last != null) {
+        finish(last);
+      }
+    } finally {
       if (last != null || held == Long.MAX_VALUE) {
         Files.deleteIfExists(draft); // At first it may be an earlier process's.
       }
     }
     noteTheRate();
-for (Volume volume : catalogue.closed().reversed()) {
+    for (Volume volume : catalogue.closed().reversed()) {
       if (isDue(volume)) {
         Path source = volume.path();
-        Files.deleteIfExists(draft); Files.createFile(draft, RotatingFile.PERMISSIONS);
+        Files.deleteIfExists(draft);
+        Files.createFile(draft, RotatingFile.PERMISSIONS);
         job = new Job(volume, source, thread.submit(() -> writeDraft(source)));
         return;
       }
@@ -133,7 +138,7 @@ for (Volume volume : catalogue.closed().reversed()) {
     }
   }
 
-private boolean isDue(Volume volume) throws IOException {
+  private boolean isDue(Volume volume) throws IOException {
     return volume.isIndexed()
         && volume.encoding() == Encoding.FRAMES
         && !volume.isMixed()

@@ -1,6 +1,5 @@
 package latchkey.audit.disk;
 
-import latchkey.audit.Extent;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import latchkey.audit.Batch;
+import latchkey.audit.Extent;
 import latchkey.audit.Page;
 import latchkey.audit.Ranges;
 import latchkey.audit.Stored;

@@ -1,6 +1,5 @@
 package latchkey.audit.disk;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -9,7 +8,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -27,14 +25,12 @@ import latchkey.audit.Counted;
 import latchkey.audit.Found;
 import latchkey.audit.Holder;
 import latchkey.audit.Packer;
-import latchkey.audit.Page;
 import latchkey.audit.Parcel;
 import latchkey.audit.Piece;
 import latchkey.audit.Ranges;
 import latchkey.audit.Search;
 import latchkey.audit.Sifter;
 import latchkey.audit.Stock;
-import latchkey.audit.Stored;
 import latchkey.audit.Tail;
 import latchkey.linux.Priority;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +42,6 @@ import org.jspecify.annotations.Nullable;
 public final class Shelf implements Holder, Closeable {
   public static final String LIVE_FILE = "audit.jsonl";
 
-  
   private static final long SEARCH_NS = SECONDS.toNanos(1);
   private static final int WAITING_READS = 16;
   private static final int WAITING_INDEXES = 4;
@@ -63,7 +58,8 @@ public final class Shelf implements Holder, Closeable {
   private final Appender appender;
   private final Journal journal;
   private final Inflow inflow;
-  private final Parcels parcels; private final Reading reading;
+  private final Parcels parcels;
+  private final Reading reading;
   private final Compression compression;
   private final long maxFileBytes;
   private final ExecutorService segmentWriters =
@@ -98,7 +94,8 @@ public final class Shelf implements Holder, Closeable {
     appender = new Appender(catalogue, file, room, writer);
     journal = new Journal(folder);
     inflow = new Inflow(catalogue, room, journal, segmentWriters);
-    parcels = new Parcels(catalogue); reading = new Reading(catalogue);
+    parcels = new Parcels(catalogue);
+    reading = new Reading(catalogue);
     compression = new Compression(catalogue);
   }
 

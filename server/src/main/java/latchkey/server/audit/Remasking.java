@@ -73,7 +73,9 @@ public final class Remasking {
         copied = end;
       }
     }
-    return copied == 0 ? batch : new Batch(batch.extent(), changed.append(lines, copied, lines.length()).toString());
+    return copied == 0
+        ? batch
+        : new Batch(batch.extent(), changed.append(lines, copied, lines.length()).toString());
   }
 
   /** Whether this would mask more of a stored command, on some platform. It has no escapes. */
@@ -88,12 +90,14 @@ public final class Remasking {
 
   /** A record with nothing to mask keeps its bytes. */
   public String apply(String record) {
-    return isClean(record, record.getBytes(ISO_8859_1), 0, record.length()) ? record : maskEachField(record);
+    return isClean(record, record.getBytes(ISO_8859_1), 0, record.length())
+        ? record
+        : maskEachField(record);
   }
 
   /** True of most records. A value with an escape is left to {@link #maskEachField}. */
   private static boolean isClean(String text, byte[] ascii, int start, int end) {
-    if (text.indexOf('\\', start, end) >= 0 ) {
+    if (text.indexOf('\\', start, end) >= 0) {
       return false;
     }
     int at = text.indexOf(',', start, end);
@@ -101,8 +105,13 @@ public final class Remasking {
       int name = at + BEFORE_NAME.length();
       int nameEnd = text.indexOf('"', name, end);
       int value = nameEnd + BEFORE_VALUE.length();
-      int valueEnd = nameEnd >= 0 && text.startsWith(BEFORE_VALUE, nameEnd) ? text.indexOf('"', value, end) : -1;
-      if (valueEnd < 0 || !isAscii(ascii, value, valueEnd) || !Redaction.isClean(text.substring(name, nameEnd), ascii, value, valueEnd)) {
+      int valueEnd =
+          nameEnd >= 0 && text.startsWith(BEFORE_VALUE, nameEnd)
+              ? text.indexOf('"', value, end)
+              : -1;
+      if (valueEnd < 0
+          || !isAscii(ascii, value, valueEnd)
+          || !Redaction.isClean(text.substring(name, nameEnd), ascii, value, valueEnd)) {
         return false;
       }
       at = valueEnd + 1;
@@ -118,7 +127,8 @@ public final class Remasking {
     return bits >= 0;
   }
 
-  private String maskEachField(String record) { Supplier<Grammar> grammar = () -> grammarOf(record);
+  private String maskEachField(String record) {
+    Supplier<Grammar> grammar = () -> grammarOf(record);
     var changed = new StringBuilder(0);
     int copied = 0;
     for (int at = 0; (at = record.indexOf(BEFORE_NAME, at)) >= 0; ) {

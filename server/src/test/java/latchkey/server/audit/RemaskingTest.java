@@ -1,11 +1,11 @@
 package latchkey.server.audit;
 
-import latchkey.audit.Stored;
-import latchkey.audit.Batch;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import latchkey.audit.Batch;
 import latchkey.audit.Records;
+import latchkey.audit.Stored;
 import latchkey.model.Shipped;
 import org.junit.jupiter.api.Test;
 
@@ -44,13 +44,24 @@ class RemaskingTest {
 
   @Test
   void theShortCutOfABatchMasksWhatEachRecordWould() {
-    List<String> commands = List.of("show version", "enable secret abc", "show run", "a \\\" key x", "copy ftp://b:pw@h/x y");
+    List<String> commands =
+        List.of(
+            "show version",
+            "enable secret abc",
+            "show run",
+            "a \\\" key x",
+            "copy ftp://b:pw@h/x y");
     Batch batch = Batch.of(commands.stream().map(it -> Stored.parse(record(it))).toList());
-    assertThat(remasking.apply(batch).lines().lines()).containsExactly(
-        record("show version"), record("enable secret [secret]"), record("show run"), remasking.apply(record(commands.get(3))), record("copy ftp://b:[secret]@h/x y"));
+    assertThat(remasking.apply(batch).lines().lines())
+        .containsExactly(
+            record("show version"),
+            record("enable secret [secret]"),
+            record("show run"),
+            remasking.apply(record(commands.get(3))),
+            record("copy ftp://b:[secret]@h/x y"));
   }
 
-private static String record(String command) {
+  private static String record(String command) {
     String fields = Records.command("a", "d") + ",\"command\":\"" + command + '"';
     return Records.of("s", "0old", 1, 0, fields).json();
   }
