@@ -48,14 +48,21 @@ public final class Replica<C> implements ReplicatedLog.Listener {
    */
   private record Entry(int level, long run, long batch, long timeMs, List<byte[]> commands) {}
 
-  /** With no command, a barrier. */
-  private record Offered(
-      byte @Nullable [] command, int level, CompletableFuture<Decision> result) {}
+  /**
+   * With no command, a barrier.
+   *
+   * @param plain the command itself, if it need not be decoded again
+   */
+  private record Offered<C>(
+      byte @Nullable [] command,
+      @Nullable C plain,
+      int level,
+      CompletableFuture<Decision> result) {}
 
   /** It has one of the two. */
   private record Outcome(@Nullable Decision decision, @Nullable Refused refused) {}
 
-  private record Batch(long appendedAtMs, List<Offered> offers) {}
+  private record Batch<C>(long appendedAtMs, List<Offered<C>> offers) {}
 
   private static final Codec<Entry> ENTRIES = Codec.of(Entry.class);
   private static final int ENTRY_BYTES = 512 << 10;
@@ -77,8 +84,8 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   private final long run;
   private final GroupClock clock;
   private final Gate lead;
-  private final Deque<Offered> queue = new ArrayDeque<>();
-  private final Map<Long, Batch> inFlight = new LinkedHashMap<>();
+  private final Deque<Offered<C>> queue = new ArrayDeque<>();
+  private final Map<Long, Batch<C>> inFlight = new LinkedHashMap<>();
   private final Slowest commits = new Slowest(MemberStatus.WINDOW_MS);
 
   private Runnable onProgress = () -> {};
@@ -168,9 +175,10 @@ public final class Replica<C> implements ReplicatedLog.Listener {
 
   /** Commits the command that raises the group to this level, which every member must support. */
   public CompletableFuture<Decision> submit(C command, int level) {
+    C plain = level == Level.NEWEST && machine.isPlain(command) ? command : null;
     try {
       return isLeader()
-          ? offer(commands.encode(command, level), level)
+          ? offer(commands.encode(command, level), plain, level)
           : failedFuture(new NotLeaderException());
     } catch (AboveLevelException _) {
       // The sender has seen a commit that has yet to reach this group. It will ask again.
@@ -195,7 +203,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
    * call, and holds everything that was committed before it.
    */
   public CompletableFuture<Decision> barrier() {
-    return isLeader() ? offer(null, machine.level()) : failedFuture(new NotLeaderException());
+    return isLeader() ? offer(null, null, machine.level()) : failedFuture(new NotLeaderException());
   }
 
   /** Whether it leads, and its entries have lately been committed within this time. */
@@ -254,30 +262,41 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     applied = position;
     appliedAtMs = loop.monotonicMs();
 
-    var results = new ArrayDeque<Outcome>(entry.commands().size());
-    for (byte[] command : entry.commands()) {
-      results.add(decide(commands.decode(command, entry.level())));
-    }
-    Batch waiting = entry.run() == run ? inFlight.remove(entry.batch()) : null;
-    if (waiting != null) {
-      servingReign = reign;
-      ledAtMs = waiting.appendedAtMs();
-      commits.add(waiting.appendedAtMs(), loop.monotonicMs());
-      for (Offered offered : waiting.offers()) {
-        Outcome result =
-            offered.command() == null ? new Outcome(Done.DONE, null) : results.remove();
-        if (result.refused() != null) {
-          offered.result().completeExceptionally(result.refused());
-        } else {
-          offered.result().complete(result.decision());
-        }
-      }
-      flushSoon();
+    Batch<C> waiting = entry.run() == run ? inFlight.remove(entry.batch()) : null;
+    if (waiting == null) {
+      entry.commands().forEach(command -> decide(commands.decode(command, entry.level())));
+    } else {
+      applyOwn(waiting);
     }
     onProgress.run();
     if (isLeader()) {
       lead.recheck();
     }
+  }
+
+  /** Nobody hears an answer until the whole entry is applied. */
+  private void applyOwn(Batch<C> batch) {
+    var results = new ArrayDeque<Outcome>(batch.offers().size());
+    for (Offered<C> offered : batch.offers()) {
+      byte[] bytes = offered.command();
+      C plain = offered.plain();
+      results.add(
+          bytes == null
+              ? new Outcome(Done.DONE, null)
+              : decide(plain != null ? plain : commands.decode(bytes, offered.level())));
+    }
+    servingReign = reign;
+    ledAtMs = batch.appendedAtMs();
+    commits.add(batch.appendedAtMs(), loop.monotonicMs());
+    for (Offered<C> offered : batch.offers()) {
+      Outcome result = results.remove();
+      if (result.refused() != null) {
+        offered.result().completeExceptionally(result.refused());
+      } else {
+        offered.result().complete(result.decision());
+      }
+    }
+    flushSoon();
   }
 
   private Outcome decide(C command) {
@@ -292,7 +311,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   public void leading(boolean leading) {
     elected = leading;
     reign++;
-    var dropped = new ArrayList<Offered>();
+    var dropped = new ArrayList<Offered<C>>();
     inFlight.values().forEach(batch -> dropped.addAll(batch.offers()));
     dropped.addAll(queue);
     inFlight.clear();
@@ -343,16 +362,16 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   private void tick() {
     boolean due = !isLeader() || loop.monotonicMs() - appendedAtMs >= pace.tickMs();
     if (elected && clock.isKnown() && due && queue.isEmpty() && inFlight.isEmpty()) {
-      offer(null, machine.level());
+      offer(null, null, machine.level());
     }
   }
 
-  private CompletableFuture<Decision> offer(byte @Nullable [] command, int level) {
+  private CompletableFuture<Decision> offer(byte @Nullable [] command, @Nullable C plain, int level) {
     if (command != null && (queue.size() >= MAX_QUEUED || queuedBytes >= MAX_QUEUED_BYTES)) {
       return failedFuture(new Refused(Refusal.OVERLOADED));
     }
     releaseCompany();
-    var offered = new Offered(command, level, new CompletableFuture<>());
+    var offered = new Offered<>(command, plain, level, new CompletableFuture<>());
     queue.add(offered);
     queuedBytes += command == null ? 0 : command.length;
     flushSoon();
@@ -398,12 +417,12 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     if (queue.isEmpty()) {
       return;
     }
-    var batch = new ArrayList<Offered>();
+    var batch = new ArrayList<Offered<C>>();
     var encoded = new ArrayList<byte[]>();
     long bytes = 0;
     int level = queue.element().level();
     while (!queue.isEmpty() && queue.element().level() == level && hasRoomAfter(bytes)) {
-      Offered next = queue.remove();
+      Offered<C> next = queue.remove();
       batch.add(next);
       if (next.command() != null) {
         encoded.add(next.command());
@@ -413,7 +432,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     queuedBytes -= bytes;
     long number = ++lastBatch;
     appendedAtMs = loop.monotonicMs();
-    inFlight.put(number, new Batch(appendedAtMs, batch));
+    inFlight.put(number, new Batch<>(appendedAtMs, batch));
     log.append(
         ENTRIES.encode(new Entry(level, run, number, clock.nowMs(), encoded)),
         () -> {
@@ -425,7 +444,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     flushSoon();
   }
 
-  private static void fail(List<Offered> offers) {
+  private void fail(List<Offered<C>> offers) {
     offers.forEach(offered -> offered.result().completeExceptionally(new NotLeaderException()));
   }
 

@@ -16,6 +16,14 @@ public interface StateMachine<C> {
   /** Decides a command, at the time of the last {@link #advance}. Throws {@link Refused} for no. */
   Decision apply(C command);
 
+  /**
+   * Whether the command holds only plain values that nobody changes, and so equals what its bytes
+   * decode to at the newest level. A leader then applies it as it was given.
+   */
+  default boolean isPlain(C command) {
+    return false;
+  }
+
   /** An operator overrode a member's floor, so entries that were committed before may be gone. */
   void enterEra(long era);
 

@@ -12,7 +12,7 @@ import latchkey.runtime.Loop;
 public final class NettyLoop implements Loop, AutoCloseable {
   private final EventLoop eventLoop;
   private final Consumer<Throwable> onCrash;
-  private final long originNanos = System.nanoTime();
+  private final long originNanos;
 
   /** A loop that halts the process if a task throws, since the task may be half done. */
   public NettyLoop(String name) {
@@ -20,8 +20,18 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   public NettyLoop(String name, Consumer<Throwable> onCrash) {
-    this.eventLoop = Transport.newEventLoop(name);
+    this(Transport.newEventLoop(name), onCrash, System.nanoTime());
+  }
+
+  private NettyLoop(EventLoop eventLoop, Consumer<Throwable> onCrash, long originNanos) {
+    this.eventLoop = eventLoop;
     this.onCrash = onCrash;
+    this.originNanos = originNanos;
+  }
+
+  /** A loop with the same clock, on a thread that somebody else starts and stops. */
+  public NettyLoop on(EventLoop other) {
+    return new NettyLoop(other, onCrash, originNanos);
   }
 
   public EventLoop eventLoop() {

@@ -254,6 +254,13 @@ public final class StoreState implements StateMachine<StoreCommand> {
     };
   }
 
+  @Override
+  public boolean isPlain(StoreCommand command) {
+    return command instanceof StoreCommand.Mint
+        || command instanceof StoreCommand.Redeem
+        || command instanceof StoreCommand.Account;
+  }
+
   /** A redemption goes by its token, whichever device has sent it. */
   private void requireHere(StoreCommand command) {
     switch (command) {

@@ -1,5 +1,6 @@
 package latchkey.node;
 
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -94,6 +95,12 @@ final class Node {
   /** For a command that borrows a process's identity, and closes the parts itself. */
   static Node forCommand(ProcessConfig config) throws IOException {
     return new Node(config, false);
+  }
+
+  /** With a link of its own, whose connections end with that thread. */
+  Surroundings surroundingsOn(EventLoop thread) {
+    NettyLoop its = loop.on(thread);
+    return around.on(its, new TlsLink(its, credentials, book, this::addressOf));
   }
 
   String id() {

@@ -1,5 +1,6 @@
 package latchkey.node;
 
+import io.netty.channel.EventLoop;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -154,6 +155,9 @@ public final class ServerNode {
     if (CROWDED) {
       broker.joinACrowd();
       node.link.dialSparingly();
+    } else {
+      node.loop.execute(Priority::runBriefly);
+      broker.mints().ways().allowShortcuts(thread -> node.surroundingsOn((EventLoop) thread));
     }
     log.start(broker::view, broker::timeMs);
     var apiTls = new ServerTls(node.config.keys().api());

@@ -54,12 +54,18 @@ public final class Mints {
   private final HogsFirst throttle;
   private final Naming naming;
   private final StandIns standIns;
+  private final MintWays ways;
 
   public Mints(Core core) {
     this.core = core;
     naming = new Naming(core);
     standIns = new StandIns(core);
+    ways = new MintWays(core);
     throttle = core.pressure.mintThrottle(MintGate.LIMITS);
+  }
+
+  public MintWays ways() {
+    return ways;
   }
 
   public CompletableFuture<MintedToken> mint(String credential, String device, String source) {
@@ -222,16 +228,16 @@ public final class Mints {
       String id = id();
       String[] record = Core.withOutcome("ok", fields, List.of("token", id));
       Depositor depositor = core.depositors.of(home);
-      var decision =
-          core.shard(home)
-              .prepare(
-                  core.knowledge().indexFor(signIn.principal(), deviceName),
-                  () -> attemptAt(home, depositor.recordOf("mint", record)),
-                  Issued.class,
-                  Turns.Rank.MINT.place(),
-                  deadlineMs);
-      return core.turns
-          .call(Turns.Rank.MINT, decision)
+      return ways.send(
+              home,
+              thread,
+              shard ->
+                  shard.prepare(
+                      core.knowledge().indexFor(signIn.principal(), deviceName),
+                      () -> attemptAt(home, depositor.recordOf("mint", record)),
+                      Issued.class,
+                      Turns.Rank.MINT.place(),
+                      deadlineMs))
           .whenComplete((_, failure) -> wasSent |= !Refused.isUnsent(failure))
           .thenApplyAsync(
               issued -> {
