@@ -65,7 +65,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "no-receipt-for-a-refusal": [
         (
             "store/tokens/Tokens",
-            "spend(token, redeem, refusal, nowMs).redemption(false, Optional.empty())",
+            "spend(token, redeem, refusal, 0, nowMs).redemption(false, Optional.empty())",
             'Redemption.refused(refusal, "")',
         )
     ],

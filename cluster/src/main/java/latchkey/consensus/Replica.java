@@ -366,7 +366,8 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     }
   }
 
-  private CompletableFuture<Decision> offer(byte @Nullable [] command, @Nullable C plain, int level) {
+  private CompletableFuture<Decision> offer(
+      byte @Nullable [] command, @Nullable C plain, int level) {
     if (command != null && (queue.size() >= MAX_QUEUED || queuedBytes >= MAX_QUEUED_BYTES)) {
       return failedFuture(new Refused(Refusal.OVERLOADED));
     }

@@ -1,8 +1,8 @@
 package latchkey.node;
 
-import io.netty.channel.EventLoop;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
+import io.netty.channel.EventLoop;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;

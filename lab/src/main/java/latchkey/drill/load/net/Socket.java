@@ -50,7 +50,8 @@ public final class Socket {
     this.poller = reactor.poller;
     this.sockets = reactor.sockets;
     this.listener = listener;
-    reusable = type == Sockets.Type.TCP && source instanceof Inet4Address;
+    // A process names all its devices in one way, so a spare has the option that this needs.
+    reusable = type == Sockets.Type.TCP && target.getAddress() instanceof Inet4Address;
     descriptor = reusable ? reactor.descriptors.takeSpare() : null;
     if (descriptor == null) {
       Option option = source == null ? Option.RESET_ON_CLOSE : Option.PICK_PORT_ON_CONNECT;
