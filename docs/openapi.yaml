@@ -177,6 +177,8 @@ paths:
     post:
       operationId: apply
       summary: Add, replace and remove principals, devices, roles, grants, platforms and upstreams, all or nothing. For admins, and for devices the right inventory.
+      parameters:
+        - {name: against, in: query, description: "With dry_run, a period such as 24h whose recorded commands are judged before and after. It needs the right to read.", schema: {type: string}}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ChangesRequest"}}}
@@ -192,6 +194,18 @@ paths:
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/SyncRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "503": {$ref: "#/components/responses/Refused"}
+        "504": {$ref: "#/components/responses/Unknown"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/reverts:
+    post:
+      operationId: revert
+      summary: Undo one change of devices, roles or grants, as a new change. With 409, the errors name each record that would stay. For admins.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RevertRequest"}}}
       responses:
         "200": {$ref: "#/components/responses/Saved"}
         "503": {$ref: "#/components/responses/Refused"}
@@ -785,6 +799,15 @@ components:
         reason: {type: string}
         group: {type: string, description: "To revoke or lock, each principal that is in this group now."}
         device_group: {type: string, description: The same for devices.}
+    RevertRequest:
+      type: object
+      required: [request_id, index]
+      properties:
+        request_id: {type: string, description: "Random, and the same in each retry."}
+        index: {type: integer, description: The one that the change was saved at.}
+        dry_run: {type: boolean}
+        partly: {type: boolean, description: "Leaves alone what cannot be undone, or was edited since."}
+        new_device_secret: {type: string, description: The secret of each device that is put back.}
     ResealRequest:
       type: object
       required: [request_id]
@@ -1131,6 +1154,39 @@ components:
         detail: {type: string, description: "For a saved unlock, the regions that did not answer and may have a local lock."}
         region: {type: string, description: The one that enforces a local lock.}
         members: {type: array, description: The ids of the subjects in the groups that were named., items: {type: string}}
+        replay: {$ref: "#/components/schemas/Replay"}
+    Replay:
+      type: object
+      required: [concerns_nobody, judged, unjudged, newly_denied, newly_permitted, denials, permits, privileges, unanswered]
+      properties:
+        concerns_nobody: {type: boolean, description: "The change touches nobody's rights, so no record was read."}
+        judged: {type: integer, description: "A number of records. With none, nothing is known."}
+        unjudged: {type: object, description: "How many other records, by the reason: masked, unknown_user_or_device, device_never_asks or depends_on_time_or_login.", additionalProperties: {type: integer}}
+        oldest: {type: string, description: About the time of the first record that was read.}
+        newly_denied: {type: integer}
+        newly_permitted: {type: integer}
+        denials: {type: array, description: The commonest thousand groups., items: {$ref: "#/components/schemas/Changed"}}
+        permits: {type: array, items: {$ref: "#/components/schemas/Changed"}}
+        privileges: {type: array, items: {$ref: "#/components/schemas/NewPrivilege"}}
+        unanswered: {type: array, description: Regions whose records may be missing., items: {type: string}}
+    Changed:
+      type: object
+      required: [user, role, command, count, example, device]
+      properties:
+        user: {type: string}
+        role: {type: string, description: "The one that permits these commands, before or after."}
+        command: {type: string, description: With a star for each word that has a digit.}
+        count: {type: integer}
+        example: {type: string}
+        device: {type: string, description: That of the example.}
+    NewPrivilege:
+      type: object
+      required: [user, before, after, device]
+      properties:
+        user: {type: string}
+        before: {type: integer}
+        after: {type: integer}
+        device: {type: string}
     LocalLocksReply:
       type: object
       required: [locks, unanswered]

@@ -58,6 +58,7 @@ NEEDS = {
     "ConsoleIT": Need(8, 100),
     "IdentityIT": Need(8, 60),
     "SshIT": Need(8, 90),
+    "TryAndUndoIT": Need(4, 80),
     "AnsibleIT": Need(4, 140),
     "PythonClientIT": Need(4, 60),
     "UpstreamIT": Need(8, 90),

@@ -100,7 +100,10 @@ class Login(paramiko.ServerInterface):
     def run(self, line: str) -> list[str]:
         verb, *rest = line.split()
         if not self.may(f"cmd={verb}", *(f"cmd-arg={word}" for word in [*rest, "<cr>"])):
+            report("denied", line)
             return ["Command authorization failed."]
+        with exchange() as telling:
+            telling.account(self.who, tacacs.STOP, ["service=shell", f"cmd={line} <cr>"])
         match line.split():
             case ["show", "version"]:
                 return [VERSION, "router uptime is 1 day"]

@@ -25,6 +25,7 @@ import latchkey.api.ChangeReply;
 import latchkey.api.ChangesRequest;
 import latchkey.api.ListReply;
 import latchkey.api.MarkSpec;
+import latchkey.api.Outcome;
 import latchkey.api.files.EstateFiles;
 import latchkey.api.files.Import;
 import latchkey.client.Client;
@@ -52,6 +53,13 @@ final class ApplyCommand implements Callable<Integer> {
       names = "--dry-run",
       description = "Check the files and show the diff, but change nothing.")
   private boolean dryRun;
+
+  @Option(
+      names = "--against",
+      paramLabel = "PERIOD",
+      description =
+          "With --dry-run, say which commands of the last period, such as 24h, would get another answer. Exits 1 if there was none to judge, and 4 if a region did not answer.")
+  private @Nullable String against;
 
   @Option(
       names = "--prune",
@@ -94,6 +102,9 @@ final class ApplyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (against != null && !dryRun) {
+      throw new IllegalArgumentException("--against needs --dry-run");
+    }
     String secret = deviceSecretFile == null ? null : Secrets.inFile(deviceSecretFile);
     var how =
         new Import(
@@ -116,7 +127,7 @@ final class ApplyCommand implements Callable<Integer> {
     }
     try {
       return change.submit(
-          (client, credential, id) -> send(estate, secret, id, it -> client.apply(credential, it)),
+          (client, credential, id) -> send(estate, secret, id, it -> apply(client, credential, it)),
           ApplyCommand::enforcement,
           "");
     } catch (ProblemException e) {
@@ -133,6 +144,22 @@ final class ApplyCommand implements Callable<Integer> {
       }
       throw e;
     }
+  }
+
+  private CompletableFuture<ChangeReply> apply(
+      Client client, String credential, ChangesRequest request) {
+    if (against == null) {
+      return client.apply(credential, request);
+    }
+    return client
+        .replay(credential, request, against)
+        .thenApply(
+            reply -> {
+              if (reply.outcome() == Outcome.CHECKED && reply.replay() == null) {
+                throw new IllegalStateException("the server is of a release that cannot replay");
+              }
+              return reply;
+            });
   }
 
   private CompletableFuture<ChangeReply> send(

@@ -16,6 +16,7 @@ import latchkey.api.ChangeReply;
 import latchkey.api.Diff;
 import latchkey.api.Json;
 import latchkey.api.Outcome;
+import latchkey.api.Replay;
 import latchkey.client.Client;
 import latchkey.client.NoAnswerException;
 import latchkey.client.ProblemException;
@@ -38,7 +39,8 @@ final class ChangeOptions {
       @Nullable String detail,
       @Nullable Enforcement enforcement,
       @Nullable String region,
-      @Nullable List<String> members) {}
+      @Nullable List<String> members,
+      @Nullable Replay replay) {}
 
   /** One request for a change. */
   interface Submission {
@@ -211,6 +213,10 @@ final class ChangeOptions {
     if (reply.members() != null) {
       verdict += "%nThe groups hold: %s".formatted(String.join(" ", reply.members()));
     }
+    Replay replay = reply.replay();
+    if (replay != null) {
+      verdict = ReplayText.of(replay) + verdict;
+    }
     output.report(
         new Report(
             outcome,
@@ -220,13 +226,14 @@ final class ChangeOptions {
             reply.detail(),
             enforcement,
             reply.region(),
-            reply.members()),
+            reply.members(),
+            replay),
         reply.diff() == null || output.isJson() ? verdict : describe(reply.diff()) + verdict);
     Stream.ofNullable(reply.diff())
         .flatMap(diff -> Stream.ofNullable(diff.warnings()))
         .flatMap(List::stream)
         .forEach(warning -> warn("Warning: " + warning));
-    return exitCode(outcome);
+    return replay == null ? exitCode(outcome) : ReplayText.exitCode(replay);
   }
 
   void warn(String text) {

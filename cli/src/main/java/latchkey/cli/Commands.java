@@ -86,6 +86,7 @@ final class Commands {
     all.put("lock", () -> new MarkCommand.Lock());
     all.put("unlock", () -> new MarkCommand.Unlock());
     all.put("apply", () -> new ApplyCommand());
+    all.put("revert", () -> new RevertCommand());
     all.put("import", () -> new ImportCommand());
     all.put("sync", () -> new SyncCommand());
     all.put("get", () -> new GetCommand());

@@ -24,7 +24,7 @@ public final class Main {
 
   /** Their exit status says whether the change was saved, which lost output does not alter. */
   private static final Set<String> CHANGES =
-      Set.of("revoke", "lock", "unlock", "apply", "reseal", "logout", "enrol");
+      Set.of("revoke", "lock", "unlock", "apply", "revert", "reseal", "logout", "enrol");
 
   private Main() {}
 

@@ -57,6 +57,7 @@ import latchkey.api.Problem;
 import latchkey.api.RequestsReply;
 import latchkey.api.ResealRequest;
 import latchkey.api.RetiredNamesReply;
+import latchkey.api.RevertRequest;
 import latchkey.api.RoleRequest;
 import latchkey.api.SignInReply;
 import latchkey.api.SignInRequest;
@@ -87,6 +88,7 @@ import tools.jackson.core.JacksonException;
 public final class Client {
   static final String FOREIGN_REPLY = "foreign_reply";
 
+  private static final Duration REPLAY_TIMEOUT = Duration.ofMinutes(30);
   private static final Duration BULK_TIMEOUT = Duration.ofMinutes(5);
 
   /** How long a search may wait for the records of a server or a member that has just died. */
@@ -351,6 +353,17 @@ public final class Client {
 
   public CompletableFuture<ChangeReply> apply(String credential, ChangesRequest request) {
     return change(new Request("/v1/changes", credential, Json.write(request), BULK_TIMEOUT));
+  }
+
+  /** A dry run that also judges the recorded commands of a period, such as {@code 24h}. */
+  public CompletableFuture<ChangeReply> replay(
+      String credential, ChangesRequest request, String period) {
+    String path = "/v1/changes?against=" + URLEncoder.encode(period, UTF_8);
+    return change(new Request(path, credential, Json.write(request), REPLAY_TIMEOUT));
+  }
+
+  public CompletableFuture<ChangeReply> revert(String credential, RevertRequest request) {
+    return change(new Request("/v1/reverts", credential, Json.write(request), BULK_TIMEOUT));
   }
 
   public CompletableFuture<ChangeReply> sync(String credential, SyncRequest request) {

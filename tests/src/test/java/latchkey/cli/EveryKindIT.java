@@ -44,6 +44,7 @@ class EveryKindIT {
           entry("/v1/invitations", "simulation.EnrolmentTest"),
           entry("/v1/enrolments", "simulation.EnrolmentTest"),
           entry("/v1/tokens", "simulation.TokensTest"),
+          entry("/v1/reverts", "interop.TryAndUndoIT"),
           entry("/v1/reseals", "cli.MaintenanceIT"),
           entry("/v1/upgrades", "cli.UpgradeIT"),
           entry("/v1/backups", "cli.RestoreIT"),

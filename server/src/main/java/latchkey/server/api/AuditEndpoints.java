@@ -44,7 +44,7 @@ import tools.jackson.core.JsonGenerator;
 
 /** Searches the whole cluster's audit log, for whoever may read. */
 record AuditEndpoints(Broker broker, ClusterSearch cluster) {
-  private static final String EVENT = "search_audit";
+  static final String EVENT = "search_audit";
   private static final int DEFAULT_LIMIT = 1000;
   private static final Pattern LOCKED = Pattern.compile("\"outcome\":\"(code_)?locked\"");
   private static final String WRONG = "\"outcome\":\"bad_credentials\"";
@@ -102,18 +102,7 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
                     search.keys().stream().map(it -> Names.fold(it.kind() + "=") + it.name()),
                     filter.words())
                 .toList());
-    broker
-        .audit()
-        .note(
-            EVENT,
-            "outcome",
-            "ok",
-            "sign_in",
-            by.subject().id(),
-            "filters",
-            filters,
-            "source",
-            call.source());
+    noteSearch(broker, by, filters, call);
     // The first page asks for them all, so that a silent shard holds up no other.
     CompletableFuture<Set<String>> stranded =
         cursor.isPresent()
@@ -140,6 +129,14 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
                                 answer,
                                 doubted.resultNow(),
                                 gaps)));
+  }
+
+  static void noteSearch(Broker broker, SignIn by, String filters, Call call) {
+    String signIn = by.subject().id();
+    broker
+        .audit()
+        .note(
+            EVENT, "outcome", "ok", "sign_in", signIn, "filters", filters, "source", call.source());
   }
 
   /** Only the directory can say that a region has lost no records. */

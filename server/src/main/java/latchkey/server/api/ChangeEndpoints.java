@@ -1,15 +1,18 @@
 package latchkey.server.api;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.DigestInputStream;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -17,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -26,6 +30,7 @@ import latchkey.api.ChangesRequest;
 import latchkey.api.Diff;
 import latchkey.api.LocksReply;
 import latchkey.api.ResealRequest;
+import latchkey.api.RevertRequest;
 import latchkey.api.SubjectKind;
 import latchkey.api.SyncRequest;
 import latchkey.audit.ClusterSearch;
@@ -36,6 +41,7 @@ import latchkey.feed.View;
 import latchkey.model.Digest;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.model.Settings;
 import latchkey.model.credentials.SignIn;
 import latchkey.model.estate.Edit;
 import latchkey.model.estate.Estate;
@@ -44,7 +50,6 @@ import latchkey.model.estate.Inviter;
 import latchkey.model.estate.Resealing;
 import latchkey.model.marks.LocalLock;
 import latchkey.model.marks.Subject;
-import latchkey.model.policy.Authority;
 import latchkey.model.policy.Need;
 import latchkey.server.Broker;
 import latchkey.server.admin.LocalLocking;
@@ -79,10 +84,14 @@ final class ChangeEndpoints implements AutoCloseable {
 
   private final EstateEdits edits;
   private final RemovedHolders removedHolders;
+  private final ClusterSearch audit;
+  private final Trials trials;
 
   ChangeEndpoints(Broker broker, ClusterSearch audit) {
     removedHolders = new RemovedHolders(audit::search);
     edits = new EstateEdits(broker, changeWorker);
+    trials = new Trials(broker, audit);
+    this.audit = audit;
     this.broker = broker;
   }
 
@@ -100,6 +109,10 @@ final class ChangeEndpoints implements AutoCloseable {
             "/v1/changes",
             call -> admit(call, Need.EDIT_DEVICES, CHANGES_BYTES),
             call -> on(changeWorker, () -> apply(call))),
+        Endpoint.post(
+            "/v1/reverts",
+            call -> admit(call, Need.ADMIN, Bodies.SMALL_BYTES),
+            call -> on(changeWorker, () -> revert(call))),
         Endpoint.post(
             "/v1/reseals",
             call -> admit(call, Need.ADMIN, Bodies.SMALL_BYTES),
@@ -181,39 +194,99 @@ final class ChangeEndpoints implements AutoCloseable {
     if (request.devices() != null && !request.devices().isEmpty()) {
       broker.keyFit().require();
     }
-    var specs =
-        new Specs(
-            broker.keyring(),
-            broker.layout(),
-            broker.settings().shortestDeviceSecret(),
-            broker.view().level());
-    SignIn by = SignIn.verify(call.bearer(), broker.keyring()).orElseThrow();
-    return edits.edit(
-        call,
-        new Editing(
-            request.namesOnlyDevices() ? Need.EDIT_DEVICES : Need.ADMIN,
-            IfLate.ANY_CHANGE,
-            requestId,
-            content,
-            request.dryRun(),
-            ground -> {
-              View view = ground.basis().view();
-              var plan =
-                  new ChangePlan(
-                      request, view.estate(), specs, LocalDate.now(ZoneOffset.UTC), censuses);
-              plan.checkMoves();
-              plan.checkLocks(view);
-              var authority = Authority.of(view.estate(), by.principal());
-              if (request.dryRun()) {
-                checkAsTheDirectory(ground, plan.edits(), plan.after());
-              }
-              Diff diff =
-                  authority.meets(Need.READ)
-                      ? plan.diff(view.marks())
-                      : plan.diffWithoutPolicy(view.marks());
-              return new Planned(
-                  plan.edits(), plan.footprint(view.level()), diff, plan.auditRecords());
-            }));
+    Optional<Duration> against =
+        Parameters.of(call, "against").find("against").map(Settings::parseDuration);
+    if (against.isPresent() && !request.dryRun()) {
+      throw Refused.invalid("'against' needs 'dry_run'.");
+    }
+    var last = new AtomicReference<ChangePlan>();
+    Specs specs = specs();
+    CompletableFuture<ChangeReply> reply =
+        edits.edit(
+            call,
+            new Editing(
+                request.namesOnlyDevices() ? Need.EDIT_DEVICES : Need.ADMIN,
+                IfLate.ANY_CHANGE,
+                requestId,
+                content,
+                request.dryRun(),
+                ground -> {
+                  ChangePlan plan = planOf(request, specs, ground);
+                  last.set(plan);
+                  return planned(plan, ground, request.dryRun());
+                }));
+    return against.isEmpty()
+        ? reply
+        : reply.thenCompose(
+            checked -> {
+              ChangePlan plan = requireNonNull(last.get());
+              return trials
+                  .run(call, against.get(), plan.before(), plan.after())
+                  .thenApply(checked::with);
+            });
+  }
+
+  private CompletableFuture<ChangeReply> revert(Call call) {
+    RevertRequest asked = Bodies.read(call.body(), RevertRequest.class);
+    String requestId = Specs.requestId(asked.requestId());
+    long index = Specs.required(asked.index(), "index");
+    boolean partly = Boolean.TRUE.equals(asked.partly());
+    Specs specs = specs();
+    return broker
+        .bearers()
+        .judge(call.bearer(), Need.ADMIN, "change", call.source())
+        .thenCompose(_ -> PastChanges.find(audit::search, index, broker.timeMs()))
+        .thenComposeAsync(
+            past ->
+                edits.edit(
+                    call,
+                    new Editing(
+                        Need.ADMIN,
+                        IfLate.A_CHANGE_OF_ITS_RECORDS,
+                        requestId,
+                        Digest.of("revert " + index + " " + partly),
+                        asked.dryRun(),
+                        ground -> {
+                          var reversal = new Reversal(past, ground.basis().view().estate());
+                          ChangesRequest request =
+                              reversal.request(partly, asked.newDeviceSecret());
+                          if (request.devices() != null) {
+                            broker.keyFit().require();
+                          }
+                          ChangePlan plan = planOf(request, specs, ground);
+                          plan.warnOf(reversal.warnings());
+                          return planned(plan, ground, asked.dryRun());
+                        })),
+            changeWorker);
+  }
+
+  private Specs specs() {
+    return new Specs(
+        broker.keyring(),
+        broker.layout(),
+        broker.settings().shortestDeviceSecret(),
+        broker.view().level());
+  }
+
+  private ChangePlan planOf(ChangesRequest request, Specs specs, EstateEdits.Ground ground) {
+    View view = ground.basis().view();
+    var plan =
+        new ChangePlan(request, view.estate(), specs, LocalDate.now(ZoneOffset.UTC), censuses);
+    plan.checkMoves();
+    plan.checkLocks(view);
+    return plan;
+  }
+
+  private static Planned planned(ChangePlan plan, EstateEdits.Ground ground, boolean dryRun) {
+    View view = ground.basis().view();
+    if (dryRun) {
+      checkAsTheDirectory(ground, plan.edits(), plan.after());
+    }
+    Diff diff =
+        ground.authority().meets(Need.READ)
+            ? plan.diff(view.marks())
+            : plan.diffWithoutPolicy(view.marks());
+    return new Planned(plan.edits(), plan.footprint(view.level()), diff, plan.auditRecords());
   }
 
   private CompletableFuture<ChangeReply> sync(Call call) {
@@ -370,5 +443,6 @@ final class ChangeEndpoints implements AutoCloseable {
     markWorker.shutdownNow();
     changeWorker.shutdownNow();
     requestWorker.shutdownNow();
+    trials.close();
   }
 }

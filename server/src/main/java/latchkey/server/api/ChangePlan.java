@@ -189,6 +189,14 @@ final class ChangePlan {
                 level);
   }
 
+  Estate before() {
+    return before;
+  }
+
+  void warnOf(List<String> more) {
+    removalWarnings.addAll(more);
+  }
+
   Estate after() {
     return after;
   }

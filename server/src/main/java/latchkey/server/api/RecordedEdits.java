@@ -84,6 +84,14 @@ public record RecordedEdits(Keyring keyring, Layout layout, String standInSecret
         : Stream.of(edit);
   }
 
+  /** A request that gives an empty list there is taken for a template's slip. */
+  static JsonNode asARequestHasIt(JsonNode record) {
+    if (record.has("all_device_groups") && record.path("device_groups").isEmpty()) {
+      ((ObjectNode) record).remove("device_groups");
+    }
+    return record;
+  }
+
   /** Throws {@link Refused} unless they fit this view, all together. */
   public List<Edit> plan(List<Recorded> records, View view) {
     try {
@@ -102,10 +110,7 @@ public record RecordedEdits(Keyring keyring, Layout layout, String standInSecret
             principal.withArrayProperty("aliases");
             principal.withArrayProperty("emergency_keys");
           }
-          if (after.has("all_device_groups") && after.path("device_groups").isEmpty()) {
-            ((ObjectNode) after).remove("device_groups");
-          }
-          request.withArrayProperty(list).add(after);
+          request.withArrayProperty(list).add(asARequestHasIt(after));
         }
       }
       var specs = new Specs(keyring, layout, 1, view.level());

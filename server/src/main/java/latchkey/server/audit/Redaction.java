@@ -99,6 +99,11 @@ public final class Redaction {
     return text.contains(MASK) || text.contains(CREDENTIAL_MASK);
   }
 
+  /** Whether {@link #field} may have changed this text. */
+  public static boolean hasAMask(String text) {
+    return text.indexOf('[') >= 0 && (mayHaveMasked(text) || text.contains("[secret]"));
+  }
+
   /** Finds a token by its checksum, even where other letters touch it. */
   private static String withoutTokens(String text) {
     StringBuilder masked = null;

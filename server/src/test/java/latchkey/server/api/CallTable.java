@@ -78,7 +78,7 @@ final class CallTable {
           case "/v1/emergency/extensions" -> "401 not_cut";
           case "/console/token" -> "400 invalid"; // ConsoleIT asks about real tokens.
           case "/v1/role-requests" -> "403 no_role";
-          case "/v1/approvals", "/v1/denials" -> "404 unknown_subject";
+          case "/v1/approvals", "/v1/denials", "/v1/reverts" -> "404 unknown_subject";
           default -> "200";
         };
       }
@@ -192,6 +192,7 @@ final class CallTable {
               "'principals': [{'name': 'people', 'kind': 'job', 'admin_rights': ['sync']}]",
               ADMINS),
           new Row("/v1/syncs", "{'request_id': '$ID', 'job': 'people', 'people': []}", ADMINS),
+          new Row("/v1/reverts", "{'request_id': '$ID', 'index': 1000000000}", ADMINS),
           new Row("/v1/reseals", "{'request_id': '$ID'}", ADMINS),
           new Row("/v1/backups", "{}", ADMINS),
           get("/v1/backup-pieces?backup=$BACKUP&piece=0", ADMINS),

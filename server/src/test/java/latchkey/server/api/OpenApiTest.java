@@ -29,6 +29,7 @@ import latchkey.api.MarksRequest;
 import latchkey.api.Problem;
 import latchkey.api.RequestsReply;
 import latchkey.api.ResealRequest;
+import latchkey.api.RevertRequest;
 import latchkey.api.RoleRequest;
 import latchkey.api.SignInReply;
 import latchkey.api.SignInRequest;
@@ -69,6 +70,7 @@ class OpenApiTest {
         MarksRequest.class,
         ChangesRequest.class,
         ResealRequest.class,
+        RevertRequest.class,
         SyncRequest.class,
         UpgradeRequest.class,
         DrainRequest.class,
