@@ -68,11 +68,12 @@ public final class Trial {
         .orElseGet(() -> completedFuture(findings.done(true, List.of())));
   }
 
+  @SuppressWarnings("ReferenceEquality") // Equal cases are one object.
   private void judge(Tally tally) {
     var byLine = new HashMap<Long, Case>();
     // Most commands are only ever run under one case, so each remembers its last.
     var lastCase = new Case[tally.commands().size()];
-    var lastChange = new Change[lastCase.length];
+    @Nullable Change[] lastChange = new Change[lastCase.length];
     long judged = 0;
     for (int group = 0; group < tally.size(); group++) {
       String user = tally.users().get(tally.user(group));
