@@ -91,9 +91,10 @@ class ApiIT {
                 .at("/diff/added")
                 .asInt())
         .isEqualTo(1);
-    String role = "{'request_id': 'd', 'roles': [{'name': 'gone', 'privilege': 1, 'rules': []}]}";
+    String role =
+        "{'request_id': 'gone', 'roles': [{'name': 'gone', 'privilege': 1, 'rules': []}]}";
     String revert =
-        "{'request_id': 'e', 'index': %s}"
+        "{'request_id': 'back', 'index': %s}"
             .formatted(call(200, "/v1/changes", admin, role).get("index"));
     assertThat(call(200, "/v1/reverts", admin, revert).at("/diff/removed").asInt()).isOne();
     JsonNode resealed = call(200, "/v1/reseals", admin, "{'request_id': 's'}").get("diff");
