@@ -20,7 +20,14 @@ from traffic import Tac, p_account, pid
 
 SEED = int((sys.argv[1:] or [1])[0])
 BATCH, GAP_S = 100, 0.15
-TEXTS = ("show ip route {n}", 'description "a\\b" {n}', "description Zürich 北京 {n}", "echo {n}\t;x", "show 00{n} -{n} {n}.0", "show " + "x" * 200)
+TEXTS = (
+    "show ip route {n}",
+    'description "a\\b" {n}',
+    "description Zürich 北京 {n}",
+    "echo {n}\t;x",
+    "show 00{n} -{n} {n}.0",
+    "show " + "x" * 200,
+)
 sent, acknowledged, answers = {}, set(), collections.Counter()
 
 
@@ -30,9 +37,16 @@ def send_records(lab, number, server, over):
     while not over.wait(GAP_S):
         batch = {}
         for count in range(count + 1, count + 1 + BATCH):
-            batch[f"{number}{count:08}"] = draw.choice(TEXTS).format(n=draw.getrandbits(draw.choice((3, 20, 70))))
+            batch[f"{number}{count:08}"] = draw.choice(TEXTS).format(
+                n=draw.getrandbits(draw.choice((3, 20, 70)))
+            )
         sent.update(batch)
-        packets = [p_account(f"job-{draw.randrange(20)}", [f"task_id={task}", "service=shell", "cmd=" + text]) for task, text in batch.items()]
+        packets = [
+            p_account(
+                f"job-{draw.randrange(20)}", [f"task_id={task}", "service=shell", "cmd=" + text]
+            )
+            for task, text in batch.items()
+        ]
         try:
             with contextlib.closing(Tac(server, draw.choice(devices), 6)) as tac:
                 first = tac.id + 1
@@ -47,7 +61,12 @@ def send_records(lab, number, server, over):
 
 
 def latchkey(lab, *words):
-    done = subprocess.run(["./latchkey", *map(str, words)], capture_output=True, text=True, env={**os.environ, "LATCHKEY_HOME": str(lab.dir / "home")})
+    done = subprocess.run(
+        ["./latchkey", *map(str, words)],
+        capture_output=True,
+        text=True,
+        env={**os.environ, "LATCHKEY_HOME": str(lab.dir / "home")},
+    )
     return done.returncode, done.stdout, done.stderr
 
 
@@ -108,7 +127,9 @@ def give_small_disks(lab, names):
         shutil.rmtree(kept)
         config = lab.dir / name / "config.yaml"
         text = re.sub(r"(?m)^  audit_file_mib:.*\n", "", config.read_text())
-        config.write_text(text.replace("server_options:\n", "server_options:\n  audit_file_mib: 5\n"))
+        config.write_text(
+            text.replace("server_options:\n", "server_options:\n  audit_file_mib: 5\n")
+        )
     lab.do("start", *names)
 
 
@@ -129,11 +150,26 @@ def check_the_log(lab, members):
     print(f"{len(sent)} sent, {len(acknowledged)} acknowledged, {len(rows)} found; {dict(answers)}")
     check("acknowledged records that a search lacks", len(acknowledged - times.keys()), 0)
     check("records that it has twice", sum(n > 1 for n in times.values()), 0)
-    check("records that differ from what was sent", [row for row in rows if sent[row[0]] != row[1]][:3], [])
+    check(
+        "records that differ from what was sent",
+        [row for row in rows if sent[row[0]] != row[1]][:3],
+        [],
+    )
     holders = collections.Counter()
     for name in members:
-        holders.update({task for task, _ in commands_in(latchkey(lab, "audit", "cat", lab.dir / name / "audit")[1])})
-    check("acknowledged records that fewer than two members hold", sum(holders[it] < 2 for it in acknowledged), 0)
+        holders.update(
+            {
+                task
+                for task, _ in commands_in(
+                    latchkey(lab, "audit", "cat", lab.dir / name / "audit")[1]
+                )
+            }
+        )
+    check(
+        "acknowledged records that fewer than two members hold",
+        sum(holders[it] < 2 for it in acknowledged),
+        0,
+    )
     print(collections.Counter(it.suffix for it in lab.dir.glob("west-*/audit/**/audit-*")))
 
 
@@ -160,14 +196,21 @@ def check_the_proof(lab, names):
 def scenario(lab):
     west, draw, over = lab.regions[0], random.Random(SEED), threading.Event()
     servers, members = [it["id"] for it in west["servers"]], [it["id"] for it in west["stores"]]
-    senders = [threading.Thread(target=send_records, args=(lab, n + 1, west["servers"][n % 2], over)) for n in range(4)]
+    senders = [
+        threading.Thread(target=send_records, args=(lab, n + 1, west["servers"][n % 2], over))
+        for n in range(4)
+    ]
     try:
         give_small_disks(lab, servers + members)
         until_well(lab)
         for sender in senders:
             sender.start()
         time.sleep(15)
-        faults = [(harm, draw.choice(kind)) for harm in (crash, destroy, hang, hang_and_destroy, fill) for kind in (servers, members)]
+        faults = [
+            (harm, draw.choice(kind))
+            for harm in (crash, destroy, hang, hang_and_destroy, fill)
+            for kind in (servers, members)
+        ]
         draw.shuffle(faults)
         for harm, name in faults:
             print(harm.__name__, name, dict(answers), flush=True)
@@ -189,5 +232,9 @@ def scenario(lab):
 
 
 if "IN_OWN_MOUNTS" not in os.environ:
-    os.execvpe("unshare", ["unshare", "--mount", sys.executable, "-B", *sys.argv], {**os.environ, "IN_OWN_MOUNTS": "yes"})
+    os.execvpe(
+        "unshare",
+        ["unshare", "--mount", sys.executable, "-B", *sys.argv],
+        {**os.environ, "IN_OWN_MOUNTS": "yes"},
+    )
 run(scenario, "--servers", "2,1,1")

@@ -4,6 +4,7 @@
     faults/soak-every-heap-ends-level.py [--minutes 30] [--remove]
 
 Each second brings jobs and devices that have never asked before, under a new role and a new grant.
+A process may keep something for each of those, so in the second half they come round again.
 No command comes twice. Lifetimes are short, so that logins are dropped within the run. Every answer
 is checked. The jobs and devices are all applied first. With --remove they are added and removed as
 the run goes, which shows what a removed name costs for good, and so fails.
@@ -16,6 +17,7 @@ import argparse
 import collections
 import contextlib
 import hashlib
+import itertools
 import os
 import random
 import re
@@ -166,7 +168,7 @@ def soak(lab, minutes, removes):
     processes = [
         p["id"] for r in lab.regions for p in (r["directory"], *r["stores"], *r["servers"])
     ]
-    apis, waves, heaps = [], collections.deque(), []
+    apis, waves, seen, heaps = [], collections.deque(), collections.deque(), []
     coming = [Wave(lab, number) for number in range(int(minutes * 60) + 60)]
     for at in range(0, 0 if removes else len(coming), 200):
         parts = [wave.estate() for wave in coming[at : at + 200]]
@@ -174,8 +176,12 @@ def soak(lab, minutes, removes):
         bb.need("the estate", change(lab, **estate)[0], 200)
     print("minute", *processes)
     began = time.monotonic()
-    for number, wave in enumerate(coming):
-        waves.append(wave)
+    for number in itertools.count():
+        if removes or len(heaps) < 5:
+            seen.append(coming[number])
+        else:
+            seen.rotate(-1)
+        waves.append(wave := seen[-1])
         leaving = waves.popleft().names(removes) if len(waves) > WAVES_KEPT else {}
         status, reply = change(lab, lab.server(number % 3), **wave.records(removes), remove=leaving)
         bb.need(f"a change: {reply}", status, 200)
@@ -199,7 +205,7 @@ def soak(lab, minutes, removes):
             time.sleep(3)  # for leases and leaders that the collections cost
             if len(heaps) == 10:
                 break
-    print(f"{number + 1} changes, {(number + 1) * JOBS} jobs, {(number + 1) * DEVICES} devices")
+    print(f"{number + 1} changes, {len(seen) * JOBS} jobs, {len(seen) * DEVICES} devices")
     for process, half, end in zip(processes, heaps[4], heaps[9]):
         grown = [(name, size // 1000) for name, size in (end - half).most_common(12)]
         print(process, "grew, in KB:", grown)
