@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class CompiledRoles {
   private record Held(Set<String> roles, String platform) {}
 
-  /** One role, which is compiled at most once. */
+  /** One role. Requests that need it at the same moment compile it once. */
   private static final class Slot {
     final Role role;
-    private @Nullable CompiledRole compiled;
+    private volatile @Nullable CompiledRole compiled;
     private @Nullable List<CompiledRole> vetoes;
 
     Slot(Role role) {
@@ -31,10 +31,16 @@ final class CompiledRoles {
     }
 
     synchronized CompiledRole compiled() {
-      if (compiled == null) {
-        compiled = Rights.compile(role);
+      return compileUnlocked();
+    }
+
+    CompiledRole compileUnlocked() {
+      CompiledRole known = compiled;
+      if (known == null) {
+        known = Rights.compile(role);
+        compiled = known;
       }
-      return compiled;
+      return known;
     }
 
     synchronized List<CompiledRole> vetoes() {
@@ -85,7 +91,7 @@ final class CompiledRoles {
   }
 
   void compile(String role) {
-    requireNonNull(slots.get(role)).compiled();
+    requireNonNull(slots.get(role)).compileUnlocked();
   }
 
   Rights rights(Set<String> roles, String platform) {

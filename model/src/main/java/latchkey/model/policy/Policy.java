@@ -78,20 +78,20 @@ public final class Policy {
 
   private GrantIndex index() {
     if (!wasAsked) {
-      indexGrants();
+      synchronized (this) { // Or every thread that answers devices would do the same work.
+        indexGrants();
+      }
     }
     return index;
   }
 
-  /**
-   * Does now what the first question would. Threads that ask meanwhile wait, and do not repeat it.
-   */
-  public synchronized void indexGrants() {
+  /** Does now what the first question would. It takes no lock, so a slow caller holds up nobody. */
+  public void indexGrants() {
     index = index.updatedTo(grants);
     wasAsked = true;
   }
 
-  /** Does now what the first command under one of its roles would. */
+  /** Does now what the first command under one of its roles would, likewise. */
   public void compile(Role role) {
     compiled.compile(role.name());
   }
