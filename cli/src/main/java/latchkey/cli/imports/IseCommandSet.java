@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import latchkey.api.RoleSpec;
 import latchkey.cli.imports.RuleList.Effect;
 
@@ -21,6 +22,9 @@ import latchkey.cli.imports.RuleList.Effect;
  */
 record IseCommandSet(Place place, String name, boolean permitsTheRest, List<Line> lines) {
   record Line(Place place, String grant, String command, String arguments) {}
+
+  /** A space inside brackets is part of its expression. */
+  private static final Pattern BETWEEN_WORDS = Pattern.compile(" ++(?![^\\[\\] ]*+])");
 
   private static final Regex SPACE = literal(" ");
   private static final Regex IN_A_WORD = withinAWord(Regex.ANY_LETTER);
@@ -72,7 +76,7 @@ record IseCommandSet(Place place, String name, boolean permitsTheRest, List<Line
   }
 
   private static Regex rest(Line line, Effect effect, Translation out) {
-    var words = new ArrayList<>(List.of(line.arguments().strip().split(" +")));
+    var words = new ArrayList<>(List.of(BETWEEN_WORDS.split(line.arguments().strip())));
     while (!words.isEmpty() && List.of("", "*", ".*").contains(words.getLast())) {
       words.removeLast();
     }

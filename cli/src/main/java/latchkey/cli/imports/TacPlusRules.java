@@ -1,5 +1,7 @@
 package latchkey.cli.imports;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
 import static latchkey.cli.imports.Regex.either;
 import static latchkey.cli.imports.Regex.literal;
 import static latchkey.cli.imports.Regex.sequence;
@@ -18,7 +20,7 @@ import latchkey.cli.imports.TacPlusConfig.Match;
  * end with {@code <cr>}. A rule matches a whole command, which has no such ending.
  *
  * @param allSendAnEnding whether every device is known to send it. Otherwise a permit must hold
- *     both with and without it, and a deny either way
+ *     both with and without it. A deny always holds either way
  */
 record TacPlusRules(Translation out, boolean allSendAnEnding) {
   private static final String ENDING = "<cr>";
@@ -28,15 +30,31 @@ record TacPlusRules(Translation out, boolean allSendAnEnding) {
     var commands = new LinkedHashMap<String, Command>();
     line.forEach(entry -> entry.commands.forEach(commands::putIfAbsent));
     var rules = new RuleList(out, "");
-    commands.forEach((name, command) -> add(name, command, rules, permitsByDefault));
+    var names = commands.keySet().stream().collect(partitioningBy(it -> it.matches("[^ ]+")));
+    names
+        .getOrDefault(false, List.of())
+        .forEach(it -> addDenies(it, requireNonNull(commands.get(it)), rules));
+    names
+        .getOrDefault(true, List.of())
+        .forEach(it -> add(it, requireNonNull(commands.get(it)), rules, permitsByDefault));
     return rules.done(line.getFirst().place, permitsByDefault);
   }
 
-  private void add(String name, Command command, RuleList rules, boolean permitsByDefault) {
-    if (name.isEmpty() || name.contains(" ")) {
-      out.gap(command.place(), "This block is left out, since a command's name is one word.");
+  /** tac_plus uses such a block only for the few devices that send a whole line as its name. */
+  private void addDenies(String name, Command command, RuleList rules) {
+    out.gap(command.place(), "A command's name is one word, so only this block's denies are kept.");
+    if (name.isBlank()) {
       return;
     }
+    Supplier<Regex> named = () -> literal(name.strip().replaceAll(" +", " "));
+    List<Match> denies = command.matches().stream().filter(it -> !it.permit()).toList();
+    denies.forEach(it -> rules.add(it.place(), Effect.DENY, named, () -> rest(it)));
+    if (denies.size() == command.matches().size()) {
+      rules.add(command.place(), Effect.DENY, named, RuleList::anyArguments);
+    }
+  }
+
+  private void add(String name, Command command, RuleList rules, boolean permitsByDefault) {
     Supplier<Regex> named = () -> literal(name);
     for (Match match : command.matches()) {
       rules.add(
@@ -58,17 +76,21 @@ record TacPlusRules(Translation out, boolean allSendAnEnding) {
     Regex found = Rewriting.found(pattern);
     Regex ended = Rewriting.before(" " + ENDING, found);
     boolean bare = Rewriting.matches(found, ENDING);
+    if (!match.permit()) {
+      if (!pattern.has(Regex.Anchor.END)) {
+        return arguments(ended, bare);
+      }
+      out.gap(match.place(), "This deny holds with or without <cr>, which some devices leave out.");
+      return arguments(either(found, ended), bare || found.isOptional());
+    }
     if (allSendAnEnding) {
       if (ended.equals(Regex.NEVER) && !bare) {
         out.gap(match.place(), "This never matches, since devices end the arguments with <cr>.");
       }
-      return arguments(match.permit() ? withoutAnInnerEnding(ended) : ended, bare);
+      return arguments(withoutAnInnerEnding(ended), bare);
     }
     if (!ended.equals(found) || bare != found.isOptional()) {
       out.gap(match.place(), "Not every device ends a command with <cr>, so this may deny more.");
-    }
-    if (!match.permit()) {
-      return arguments(either(found, ended), bare || found.isOptional());
     }
     // What is found away from the end is found whatever follows.
     Regex sure = pattern.withLeaves(it -> it.equals(Regex.Anchor.END) ? Regex.NEVER : it);

@@ -85,6 +85,18 @@ class IseImportTest {
   }
 
   @Test
+  void aDenysWildcardReachesPastItsWordAndAPermitsDoesNot() {
+    String table = "Name,Commands\nS,DENY:show:.*secret.*;PERMIT:show:;PERMIT:ping:1.*9 [^ ]+\n";
+
+    Rights set =
+        rightsOf(
+            Imported.applied(translated(new Source("f", table))).policy().roles().get("old-s"));
+
+    assertThat(List.of("show run", "ping 19 x")).allMatch(set::permits);
+    assertThat(List.of("show run | include secret", "ping 1 9 x")).noneMatch(set::permits);
+  }
+
+  @Test
   void terraformAndATableSayWhatTheApiDoes() {
     List<RoleSpec> roles = translated(Imported.resource("sets.json")).roles();
     String table =

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import latchkey.model.Names;
 import latchkey.model.estate.Estate;
 import latchkey.model.policy.Occasion;
@@ -21,27 +23,31 @@ class TacPlusAgreesTest {
   private static final List<String> COMMANDS =
       Imported.resource("commands.txt").text().lines().toList();
 
+  /** A user, and its last {@code cmd} so far. */
+  private static final Pattern BLOCK = Pattern.compile("(?s)user = (\\S+)(?:.* cmd = (\\S+))?");
+
   @ParameterizedTest
-  @ValueSource(strings = {"campus", "nested", "patterns", "acls"})
+  @ValueSource(strings = {"campus", "nested", "acls"})
   void whatIsTranslatedWholeGetsTheSameAnswers(String name) {
     assertThat(deniedMore(name, "ios")).isEmpty();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"gaps", "generated"})
-  void eachDifferenceIsADenialForAUserWithALineInTheList(String name) {
+  @ValueSource(strings = {"patterns", "gaps", "generated"})
+  void eachDifferenceIsADenialByABlockThatIsInTheList(String name) {
     List<String> lines = Imported.resource(name + ".conf").text().lines().toList();
     var listed = new TreeSet<String>();
     for (Translation.Gap gap : translated(name, "ios").gaps()) {
-      if (!gap.what().startsWith("This never matches")) {
-        lines.subList(0, gap.place().line()).reversed().stream()
-            .filter(it -> it.startsWith("user = "))
-            .limit(1)
-            .forEach(it -> listed.add(it.split(" ", -1)[2]));
+      String above = String.join("\n", lines.subList(0, gap.place().line()));
+      Matcher block = BLOCK.matcher(above.substring(Math.max(0, above.lastIndexOf("user = "))));
+      if (block.lookingAt() && !gap.what().matches("(This never matches|As in tac_plus).*")) {
+        boolean ofTheUser = block.group(2) == null || gap.what().matches("(This user|Other users).*");
+        listed.add(block.group(1) + " " + (ofTheUser ? "" : block.group(2) + " "));
       }
     }
 
-    assertThat(listed).containsAll(deniedMore(name, "ios")).hasSizeLessThan(12);
+    assertThat(deniedMore(name, "ios")).allMatch(it -> listed.stream().anyMatch(it::startsWith));
+    assertThat(listed).hasSizeLessThan(20);
   }
 
   @ParameterizedTest
@@ -50,7 +56,7 @@ class TacPlusAgreesTest {
     assertThat(deniedMore(name, "asa")).isNotEmpty();
   }
 
-  /** The users who may do less than before. It fails if one may do more. */
+  /** Each user and command name with fewer permits than before. It fails if one may do more. */
   private static Set<String> deniedMore(String name, String platform) {
     Estate estate = Imported.applied(translated(name, platform));
     var users = new TreeSet<String>();
@@ -70,7 +76,7 @@ class TacPlusAgreesTest {
         if (now && !before) {
           gained.add(cells[0] + ": " + COMMANDS.get(at));
         } else if (now != before || is != was) {
-          users.add(cells[0]);
+          users.add(cells[0] + " " + COMMANDS.get(at).split(" ", 2)[0] + " ");
         }
       }
     }

@@ -57,6 +57,19 @@ class TacPlusImportTest {
   }
 
   @Test
+  void aDenyHoldsForDevicesThatSendACommandOtherwise() {
+    String user =
+        """
+        user = a { default service = permit
+                   cmd = clear { deny ^counters$ permit .* } cmd = "copy run" { deny .* } }
+        """;
+
+    assertThat(translated(user).roles().getFirst().rules())
+        .startsWith(
+            RoleSpec.Rule.denying("copy run( .*)?"), RoleSpec.Rule.denying("clear counters"));
+  }
+
+  @Test
   void aUserWorksThroughItsLastDay() {
     String users =
         """
