@@ -185,6 +185,16 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "losses-miss-a-principals-edit": [
         ("feed/LossFinder", "!Outline.onlyGains(account.principal(), before.estate())", "false")
     ],
+    "losses-miss-a-vetoing-grant": [
+        ("feed/LossFinder", "vetoes.grants().forEach(this::addVetoing);", "")
+    ],
+    "losses-miss-a-vetoed-group": [
+        ("feed/LossFinder", "vetoes.principals().forEach(this::addRightsOf);", "")
+    ],
+    "losses-miss-a-vetoed-device": [("feed/LossFinder", "vetoes.reaches(device.name())", "false")],
+    "outlines-miss-a-veto": [
+        ("feed/Notices", "draft.add(new Outline(List.of(), next.vetoed()));", "")
+    ],
     "losses-miss-a-role": [("feed/LossFinder", "editedRoles.contains(grant.role())", "false")],
     "losses-of-another-history": [("feed/RecentLosses", "&& next.chainBefore() == chain", "")],
     "losses-miss-a-grant": [("feed/LossFinder", "addPolicy(old.policy(), next.policy());", "")],
@@ -276,7 +286,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
         )
     ],
     "deny-everything": [
-        ("model/policy/Rights", "permitting(command, Hearing.ofThread()) != null", "false")
+        ("model/policy/Rights", "permitting(command, parts, hearing) != null", "false")
     ],
     # Sign-in names
     "sign-ins-share-a-name": [
@@ -464,6 +474,10 @@ SCENARIOS = {
     "losses-miss-a-lost-secret": "feed.LossesTest",
     "losses-miss-a-left-group": "feed.LossesTest",
     "losses-miss-a-principals-edit": "feed.LossesTest",
+    "losses-miss-a-vetoing-grant": "feed.LossesTest",
+    "losses-miss-a-vetoed-group": "feed.LossesTest",
+    "losses-miss-a-vetoed-device": "feed.LossesTest",
+    "outlines-miss-a-veto": "OutlinesTest",
     "losses-miss-a-role": "feed.LossesTest",
     "losses-of-another-history": "feed.LossesTest",
 }

@@ -41,7 +41,8 @@ class TacPlusAgreesTest {
       String above = String.join("\n", lines.subList(0, gap.place().line()));
       Matcher block = BLOCK.matcher(above.substring(Math.max(0, above.lastIndexOf("user = "))));
       if (block.lookingAt() && !gap.what().matches("(This never matches|As in tac_plus).*")) {
-        boolean ofTheUser = block.group(2) == null || gap.what().matches("(This user|Other users).*");
+        boolean ofTheUser =
+            block.group(2) == null || gap.what().matches("(This user|Other users).*");
         listed.add(block.group(1) + " " + (ofTheUser ? "" : block.group(2) + " "));
       }
     }
