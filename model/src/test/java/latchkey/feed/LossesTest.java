@@ -92,6 +92,29 @@ class LossesTest {
     assertThat(known(old, DUE_MS).isOverdue()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void toJoinAGroupThatIsUnderAVetoIsALoss(boolean byTheDevice) {
+    withAnOperator();
+    List<String> vetoed = List.of("g1");
+    List<String> all = List.of("*");
+    var never = new Role("never", 0, List.of(Role.Rule.veto("reload")));
+    var grant = new Grant("never", byTheDevice ? all : vetoed, byTheDevice ? vetoed : all, "never");
+    step(new Delta.Edited(List.of(new Edit.PutRole(never), new Edit.PutGrant(grant))));
+    View old = witness.view();
+    List<String> both = List.of("g0", "g1");
+
+    step(
+        new Delta.Edited(
+            List.of(
+                byTheDevice
+                    ? new Edit.PutDevice(old.estate().devices().get("d0").withGroups(both))
+                    : new Edit.PutPrincipal(
+                        new Principal("ann", Principal.Kind.JOB, both, false)))));
+
+    assertThat(known(old, DUE_MS).doubts("ann", "d0")).isTrue();
+  }
+
   @Test
   void resealingTakesNothing() {
     View old = withAnOperator();

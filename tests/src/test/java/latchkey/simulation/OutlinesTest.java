@@ -121,6 +121,30 @@ class OutlinesTest {
     assertThat(vetoed).isGreaterThan(100);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVetoHoldsForThoseWhoseJoiningWasLeftOutAsAGift(boolean joinFirst) {
+    edit(
+        IntStream.range(0, 1000)
+            .mapToObj(n -> new Edit.PutDevice(device(n, WEST).withGroups(List.of()))));
+    edit(
+        Stream.of(
+            person(0), new Edit.PutRole(new Role("never", 0, List.of(Role.Rule.veto("reload"))))));
+    behind.jumpTo(directory.view());
+    Stream<Edit> joining =
+        IntStream.range(0, 1000)
+            .mapToObj(n -> new Edit.PutDevice(device(n, WEST).withGroups(List.of("core"))));
+    Stream<Edit> veto =
+        Stream.of(new Edit.PutGrant(new Grant("never", List.of("*"), List.of("core"), "never")));
+
+    edit(joinFirst ? joining : veto);
+    edit(joinFirst ? veto : joining);
+
+    Knowledge known = outlined();
+    assertThat(known.estate().devices().get("device-0").groups()).isEmpty();
+    assertThat(known.doubts("person-0", "device-0")).isTrue();
+  }
+
   @Test
   void anImportOfDevicesPeopleAndGrantsHasAnEmptyOne() {
     behind.jumpTo(directory.view());
