@@ -55,6 +55,8 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [Where a server's start, an import and one change spend their CPU](where-a-servers-start-and-changes-go.md)
 - [A benchmark that hides nothing](a-benchmark-that-hides-nothing.md)
 - [A device path with little garbage](a-device-path-with-little-garbage.md)
+- [How many device threads, and how they are scheduled](device-threads.md)
+- [A policy before its first request, and after an edit](a-policy-before-its-first-request.md)
 - [Masking in one pass](masking-in-one-pass.md)
 - [Fewer hops in a commit](fewer-hops-in-a-commit.md)
 - [One change, and only what it touches](one-change-and-what-it-touches.md)

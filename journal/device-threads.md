@@ -56,3 +56,30 @@ All rows but the first ask the kernel how many connections are queued, and accep
 - Pinning is a little better still, and needs no privilege. But servers that share a machine would pin to the same CPUs, and three slots do not show that the gain is real.
 - A nap saves 3% of the CPU and doubles the median. Exact accepts save nothing that can be seen.
 - The price: a server that gets nothing but commands can use only three quarters of its CPUs for them, unless `threads` is set.
+
+## Smaller changes
+
+| Change | By itself |
+|---|---|
+| `Linux.call` is compiled by itself | In a loop of calls under a server's flags, 32 bytes for each became 0. The three earlier directives had missed that `Object`'s own constructor was too deep to inline |
+| A shell keeps its cached line and its records' shared fields | By the profile, at most 0.12 core. Not measured apart |
+| Records' replies leave a quarter at a time, and never all at once | A login's reply waits for 29 of a group of 100. Not measured apart |
+| The young generation is at least a quarter of the heap | See below |
+
+**The collector chased its goal.** A pause takes 9 to 11 ms however little it copies, and the goal is 10. So G1 shrank the young generation to its floor, and at 9cf228f3 paused 18 to 31 times in 10 s: 1.6 to 3.3% of the time.
+With the threads four fifths busy, each pause's queue outlasts it several times over. A run with a goal of 40 ms lost 12 CPUs to the host, refused 34,821 requests and says nothing. The output of two more, one with ZGC, was lost.
+
+## Against tac_plus-ng
+
+`bench/authorize.py`'s load, with each server on one CPU and the load on two others. Five alternating runs of 3 s, on a busy machine whose host withheld nothing from that CPU. Every answer was right. Cells are thousands a second.
+
+| Connections | Latchkey | tac_plus-ng (843586f) | Ratio of medians | Aim |
+|---|---|---|--:|--:|
+| One for each request | 28, 31, 30, 32, 34 | 11, 13, 13, 13, 15 | 2.4 | 3 |
+| 256 held | 79, 70, 83, 59, 78 | 72, 74, 84, 46, 62 | 1.1 | 1.5 |
+
+On held connections the kernel has two thirds of the server's CPU, MD5 a tenth, the decision a tenth and the audit of denials a twelfth. tac_plus-ng logs nothing.
+
+## What was not rebuilt
+
+A request that must wait is still a chain of futures. Parking it would be simpler to read, but it costs under 1% at the peak, and its timers hold what was learnt about paused and starved servers.
