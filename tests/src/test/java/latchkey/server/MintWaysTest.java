@@ -31,6 +31,7 @@ class MintWaysTest {
   private final Executor thread = around.loop();
   private int shortcutCalls;
   private boolean isCut;
+  private long lagMs;
 
   @BeforeEach
   void allowShortcuts() {
@@ -39,7 +40,10 @@ class MintWaysTest {
           shortcutCalls++;
           return isCut
               ? new CompletableFuture<>()
-              : around.link().call(to, lane, request, timeoutMs);
+              : around
+                  .loop()
+                  .after(lagMs)
+                  .thenCompose(_ -> around.link().call(to, lane, request, timeoutMs));
         };
     mints.ways().allowShortcuts(_ -> around.on(around.loop(), counted));
   }
@@ -70,6 +74,17 @@ class MintWaysTest {
     isCut = true;
 
     assertThat(mint(200, BUSY)).allSatisfy(it -> assertThat(it).isCompleted());
+  }
+
+  @Test
+  void oneThatTurnsSlowIsLeft() {
+    start(200, BUSY);
+    lagMs = 250;
+    start(200, BUSY);
+    int before = shortcutCalls;
+
+    assertThat(mint(1000, BUSY)).allSatisfy(it -> assertThat(it).isCompleted());
+    assertThat(shortcutCalls - before).isLessThan(30);
   }
 
   @Test

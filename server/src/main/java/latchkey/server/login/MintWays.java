@@ -18,16 +18,18 @@ import org.jspecify.annotations.Nullable;
  * Takes a mint to its shard. A busy API thread has a connection of its own to each shard of its
  * region, so that a mint and its answer wake no other thread. Any thread may call it.
  *
- * <p>Such a shortcut is taken only while the leader keeps answering on it. All other mints go by
- * the server's loop, whose leases keep it up to date on who leads. So a quiet server opens no more
- * connections, and no mint waits for one to open.
+ * <p>Such a shortcut is taken only while the leader keeps answering promptly on it. All other mints
+ * go by the server's loop, whose leases keep it up to date on who leads, and which puts redemptions
+ * first (P14). So a quiet server opens no more connections, and no mint waits for one to open.
  */
 public final class MintWays {
   /** A thread is busy if its mints for a shard come closer together than this. */
   private static final long BUSY_GAP_MS = 20;
 
   /** Less than the silence after which a leader is replaced. */
-  private static final long ANSWERED_WITHIN_MS = 200;
+  private static final long PROMPT_MS = 200;
+
+  private static final long BETWEEN_TRIALS_MS = 1000;
 
   private static final long LONG_AGO_MS = Long.MIN_VALUE / 2;
 
@@ -81,8 +83,10 @@ public final class MintWays {
 
     // A mint that had to wait may come from another thread. A race costs at most a needless trial.
     private volatile long wantedAtMs = LONG_AGO_MS;
-    private volatile long answeredAtMs = LONG_AGO_MS;
-    private volatile boolean isOnTrial;
+    private volatile long nextTrialMs = LONG_AGO_MS;
+
+    /** When the call that was answered last had been made. */
+    private volatile long provenAtMs = LONG_AGO_MS;
 
     Shortcut(Surroundings own, Layout.Shard shard) {
       loop = own.loop();
@@ -94,21 +98,22 @@ public final class MintWays {
       long nowMs = loop.monotonicMs();
       boolean isBusy = nowMs - wantedAtMs < BUSY_GAP_MS;
       wantedAtMs = nowMs;
-      if (nowMs - answeredAtMs < ANSWERED_WITHIN_MS) {
+      if (nowMs - provenAtMs < PROMPT_MS) {
         return true;
       }
-      if (isBusy && !isOnTrial) {
-        isOnTrial = true;
-        var _ = send(() -> client.reach(0)).whenComplete((_, _) -> isOnTrial = false);
+      if (isBusy && nowMs >= nextTrialMs) {
+        nextTrialMs = nowMs + BETWEEN_TRIALS_MS;
+        var _ = send(() -> client.reach(0));
       }
       return false;
     }
 
     <T> CompletableFuture<T> send(Supplier<CompletableFuture<T>> call) {
+      long madeAtMs = loop.monotonicMs();
       return loop.call(call)
           .thenApply(
               answer -> {
-                answeredAtMs = loop.monotonicMs();
+                provenAtMs = madeAtMs;
                 return answer;
               });
     }
