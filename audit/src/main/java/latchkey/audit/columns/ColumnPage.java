@@ -9,7 +9,7 @@ import latchkey.audit.DamagedException;
 
 /**
  * About 130,000 records that were stored one after another. They are dealt into {@linkplain Block
- * blocks} by their devices, so a shell's records are close together: they compress well, and a
+ * blocks} by time and by device, so a shell's records are close together: they compress well, and a
  * search for a user or a device reads few others. For one thread.
  */
 public final class ColumnPage {

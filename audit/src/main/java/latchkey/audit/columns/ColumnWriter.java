@@ -1,5 +1,6 @@
 package latchkey.audit.columns;
 
+import latchkey.audit.Extent;
 import com.github.luben.zstd.ZstdCompressCtx;
 import java.io.IOException;
 import java.time.DateTimeException;
@@ -29,11 +30,22 @@ public final class ColumnWriter implements AutoCloseable {
 
   private static final int LEVEL = 1;
 
+  /**
+   * Most shells are shorter than this, and so lie in one or two blocks. Longer slices would have
+   * each page of a search's results read more of every server's records.
+   */
+  private static final long SLICE_MS = 10_000;
+
   /** A page travels in one message, even if it does not compress. */
   private static final int FULL_BYTES = 14 << 20;
 
   private final Sifter.Masking masking;
   private final int rowsInPage;
+
+  /** A page is cut into so many slices by time, and each slice into so many blocks by device. */
+  private final int slices;
+
+  private final int lanes;
   private final BlockWriter[] blocks;
   private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(LEVEL).setChecksum(true);
   private final Row row = new Row();
@@ -41,13 +53,15 @@ public final class ColumnWriter implements AutoCloseable {
   private final CRC32C sum = new CRC32C();
   private int rows;
 
-  /** It will be given about so many records. */
-  public ColumnWriter(long records, Sifter.Masking masking) {
-    this.masking = masking;
+  /** It will be given these records. */
+  public ColumnWriter(Extent all, Sifter.Masking masking) { this.masking = masking; long records = all.ranges().count();
     long pages = Math.max(1, Math.round((double) records / (ColumnPage.BLOCKS * BLOCK_ROWS)));
-    rowsInPage = (int) Math.ceilDiv(records, pages);
+    rowsInPage = (int) Math.max(1, Math.ceilDiv(records, pages));
     int count = Math.clamp(rowsInPage / BLOCK_ROWS, 1, ColumnPage.BLOCKS);
-    blocks = Stream.generate(BlockWriter::new).limit(count).toArray(BlockWriter[]::new);
+    long rowsInASlice = records * SLICE_MS / Math.max(1, all.newestMs() - all.oldestMs());
+    slices = count / Math.clamp(rowsInASlice / BLOCK_ROWS, 1, count);
+    lanes = count / slices;
+    blocks = Stream.generate(BlockWriter::new).limit((long) slices * lanes).toArray(BlockWriter[]::new);
   }
 
   /** Takes whole lines, about a megabyte of them at most. */
@@ -57,7 +71,8 @@ public final class ColumnWriter implements AutoCloseable {
       for (int start = 0, end; start < length; start = end + 1) {
         end = Bytes.find(lines, '\n', start, length);
         row.read(lines, start, end);
-        blocks[(row.deviceHash >>> 1) % blocks.length].add(row, lines, rows++);
+        int slice = Math.min(slices - 1, (int) ((long) rows * slices / rowsInPage));
+        blocks[slice * lanes + (row.deviceHash >>> 1) % lanes].add(row, lines, rows++);
       }
     } catch (IndexOutOfBoundsException | DateTimeException _) {
       throw new UnusualLineException();

@@ -103,7 +103,7 @@ final class Packing {
   static void pack(Path source, OutputStream out, Sifter.Masking masking) throws IOException {
     try (var lines = Archive.open(source);
         var zstd = new ZstdDecompressCtx();
-        var columns = new ColumnWriter(Archive.extentOf(source).ranges().count(), masking);
+        var columns = new ColumnWriter(Archive.extentOf(source), masking);
         var archive = new Archive.Writer(out)) {
       var text = new byte[2 * Page.BYTES];
       Extent extent = Extent.EMPTY;

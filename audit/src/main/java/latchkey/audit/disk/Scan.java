@@ -1,5 +1,6 @@
 package latchkey.audit.disk;
 
+import latchkey.audit.Extent;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
@@ -69,7 +70,7 @@ final class Scan implements Closeable {
   private final Sifter.Masking masking;
 
   /** Whether a few pages may fill the results, so that reading many at once would be a waste. */
-  private boolean isDense;
+  private boolean isDense = true;
 
   private int openedAhead;
 
@@ -81,7 +82,7 @@ final class Scan implements Closeable {
     this.catalogue = catalogue;
     this.search = search;
     this.helpers = helpers;
-    isDense = search.keys().isEmpty() && search.command().isEmpty() && search.outcome().isEmpty();
+
     results = new Results(search.limit());
     unopened =
         new ArrayDeque<>(
@@ -164,7 +165,8 @@ final class Scan implements Closeable {
             && weight < PAGES_AT_ONCE
             && results.wants(Place.before(nextPageMs())); ) {
       taken.add(unread.remove());
-      weight += taken.getLast().isByColumn() && isDense ? PAGES_AT_ONCE : 1;
+      boolean nextIsNeeded = nextPageMs() <= search.after().timeMs();
+      weight += !taken.getLast().isByColumn() || !isDense ? 1 : nextIsNeeded ? PAGES_AT_ONCE / 4 : PAGES_AT_ONCE;
     }
     long untilMs = Math.min(search.untilMs(), results.endMs());
     var reads =
@@ -213,11 +215,11 @@ final class Scan implements Closeable {
   private Read readColumns(Unread it, Sifter sifter, long untilMs) throws IOException {
     Selection rows =
         it.file().columns(it.page()).rowsOf(it.file().blocksWith(search.keys(), it.page()));
-    for (Key key : search.keys()) {
-      rows.keep(key);
+    Extent extent = it.page().extent();
+    if (extent.oldestMs() < search.after().timeMs() || extent.newestMs() >= untilMs) {
+      rows.keepPeriod(search.after().timeMs(), untilMs);
     }
-    rows.keep(sifter);
-    rows.keepPeriod(search.after().timeMs(), untilMs);
+    for (Key key : search.keys()) { rows.keep(key); } rows.keep(sifter);
     OptionalLong endMs = rows.keepOldest(search.limit());
     List<Stored> records = Stored.parseAll(new String(rows.lines(), ISO_8859_1));
     return new Read(records.stream().filter(search::spans).toList(), endMs);

@@ -42,7 +42,9 @@ final class Chains {
    */
   private final Map<String, Boolean> seen = new ConcurrentHashMap<>();
 
-  private long expiredBeforeMs = Long.MIN_VALUE;
+  private final Set<RunId> begunMeanwhile = ConcurrentHashMap.newKeySet();
+
+private long expiredBeforeMs = Long.MIN_VALUE;
   private long allSignFromMs = Long.MAX_VALUE;
 
   Chains(List<X509Certificate> authorities, Findings findings) {
@@ -81,7 +83,19 @@ final class Chains {
     return seen.containsKey(idOf(line));
   }
 
-  /** Reports each break in a chain. */
+  /** For any thread. Takes a checkpoint that was not there yet when the others were added. */
+  void addLate(String line) {
+    try {
+      Checkpoint late = Checkpoint.in(line);
+      if (trusted.contains(late.certificate) || isSignedByAnAuthority(late.certificate)) {
+        begunMeanwhile.add(new RunId(late.statement.server(), late.statement.run()));
+      }
+    } catch (GeneralSecurityException _) {
+      // It is then judged like any record that no checkpoint covers.
+    }
+  }
+
+/** Reports each break in a chain. */
   void link(long nowMs) {
     findWhatHasExpired(nowMs);
     chains.forEach(
@@ -120,7 +134,7 @@ final class Chains {
       return Finding.Kind.UNTRUSTED;
     }
     if (chain == null) {
-      boolean wouldBeSigned = record.timeMs() > allSignFromMs && !mayHaveLostItsStart(record);
+      boolean wouldBeSigned = record.timeMs() > allSignFromMs && !mayHaveLostItsStart(record) && !begunMeanwhile.contains(run);
       return wouldBeSigned ? Finding.Kind.ADDED : Finding.Kind.UNSIGNED;
     }
     Statement last = chain.statements.isEmpty() ? null : chain.statements.lastEntry().getValue();

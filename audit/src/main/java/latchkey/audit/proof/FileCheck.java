@@ -96,6 +96,9 @@ final class FileCheck implements Consumer<String> {
   /** A checkpoint that was written after the checkpoints were read is like any newer record. */
   private void judgeUncovered(RunId run, Stored record) {
     String line = record.json();
+    if (Checkpoint.isClaimedBy(line) && !chains.hasSeen(line)) {
+      chains.addLate(line);
+    }
     if (!Checkpoint.isClaimedBy(line) || !chains.hasSeen(line)) {
       Finding.Kind kind = chains.judgeUncovered(run, record);
       findings.add(kind, run, record.seq(), kind.isAlarm() ? "in " + file : "");
