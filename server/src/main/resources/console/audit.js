@@ -51,15 +51,18 @@ export function auditPage({ drafts }) {
   const results = div("", hint("Records come from every region, oldest first."));
 
   function search(values) {
-    const { minutes, ...filter } = values;
+    const { minutes, from, to, ...filter } = values;
     // A denial's outcome is its reason, such as rule or revoked.
     if (filter.outcome === "denied") filter.outcome = "not_ok";
-    const since = new Date(serverNowMs() - minutes * 60_000).toISOString();
+    const recently = minutes && !to ? new Date(serverNowMs() - minutes * 60_000) : undefined;
+    const since = (from ? new Date(`${from}Z`) : recently)?.toISOString();
+    const until = to ? new Date(`${to}Z`).toISOString() : undefined;
     const place = div("");
     fill(results, place);
     listing(place, COLUMNS, async (after) => {
-      const page = await get("/v1/audit", { ...filter, since, after, limit: 200 });
-      return { rows: page.records, missing: page.unanswered, next: page.next };
+      const page = await get("/v1/audit", { ...filter, since, until, after, limit: 200 });
+      const progress = page.reached && `Searched up to ${utc(page.reached)}.`;
+      return { rows: page.records, missing: page.unanswered, next: page.next, progress };
     });
   }
 
@@ -74,7 +77,9 @@ export function auditPage({ drafts }) {
     field("Event", "event", { placeholder: "such as account" }),
     field("Command", "command", { placeholder: "such as ^reload|shutdown" }),
     field("Outcome", "outcome", { placeholder: "such as not_ok" }),
-    h("select", { name: "minutes", ariaLabel: "Period" }, periods),
+    h("select", { name: "minutes", ariaLabel: "Period" }, periods, h("option", { value: "" }, "Any time")),
+    field("Or from (UTC)", "from", { type: "datetime-local" }),
+    field("To (UTC)", "to", { type: "datetime-local" }),
     submit("Search"),
   );
   return [h("h1", {}, "Audit log"), remembering(drafts, filters), results];

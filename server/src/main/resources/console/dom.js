@@ -107,23 +107,34 @@ export async function listing(place, columns, read, ifEmpty = "Nothing was found
   const rows = [];
   const missing = new Set();
   let next;
+  let progress;
   async function more() {
     let failure;
+    let stopped = false;
+    const status = div("");
+    const stop = h("button", { type: "button", onclick: () => (stopped = true) }, "Stop");
+    const searching = div("bar", status, stop);
     try {
       const before = rows.length;
       do {
         const page = await read(next);
         rows.push(...page.rows);
         page.missing.forEach((region) => missing.add(region));
-        next = page.next;
-      } while (next && rows.length === before && place.isConnected);
+        ({ next, progress } = page);
+        if (next && progress) {
+          fill(status, hint(progress));
+          if (!searching.isConnected) place.append(searching);
+        }
+      } while (next && rows.length === before && place.isConnected && !stopped);
     } catch (problem) {
       failure = notice("bad", problem.message);
     }
     fill(
       place,
       missing.size > 0 && notice("warn", `Rows may be missing from: ${[...missing].join(", ")}.`),
-      rows.length > 0 ? table(columns, rows) : !failure && missing.size === 0 && hint(ifEmpty),
+      rows.length > 0 && table(columns, rows),
+      rows.length === 0 && !failure && !next && missing.size === 0 && hint(ifEmpty),
+      next && progress && hint(progress),
       failure,
       next && form("bar", more, h("button", {}, "Show more")),
     );

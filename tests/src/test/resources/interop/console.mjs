@@ -297,6 +297,13 @@ async function aResponderRevokes(page, user) {
   await press(page, "Search");
   await page.getByRole("cell", { name: responder.name, exact: true }).first().waitFor();
   await page.locator("[data-heading=About]", { hasText: engineer.name }).first().waitFor();
+  await page.getByLabel("To (UTC)").fill("2001-01-01T00:00");
+  await press(page, "Search");
+  await sees(page, "Nothing was found");
+  await page.getByLabel("To (UTC)").clear();
+  await page.getByLabel("Or from (UTC)").fill("2001-01-01T00:00");
+  await press(page, "Search");
+  await page.locator("[data-heading=About]", { hasText: engineer.name }).first().waitFor();
   await page.getByLabel("Outcome").fill("refused");
   await press(page, "Search");
   await sees(page, "There is no such outcome");

@@ -2,10 +2,13 @@ package latchkey.audit;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import latchkey.model.Names;
 
 /** Makes one {@link Tally} for a {@link Census}. For one thread. */
@@ -15,7 +18,8 @@ public final class Counter {
 
   private record Line(int user, int device) {}
 
-  private record Group(int line, int command, int outcome) {}
+  /** A group is its line, its command and its outcome, in so many bits each. */
+  private static final int BITS = 21;
 
   private final Census census;
   private final Sifter sifter;
@@ -26,7 +30,7 @@ public final class Counter {
   private final Map<String, Integer> commands = new LinkedHashMap<>();
   private final Map<String, Integer> outcomes = new LinkedHashMap<>();
   private final Map<Line, Integer> lines = new LinkedHashMap<>();
-  private final Map<Group, int[]> counts = new LinkedHashMap<>();
+  private final LongStream.Builder records = LongStream.builder();
   private long oldestMs = Long.MAX_VALUE;
   private long newestMs = Long.MIN_VALUE;
 
@@ -63,7 +67,8 @@ public final class Counter {
 
   /** Counts a record by what the three methods below gave for it. */
   public void add(int line, int command, int outcome, long timeMs) {
-    counts.computeIfAbsent(new Group(line, command, outcome), _ -> new int[1])[0]++;
+    assert (line | command | outcome) >>> BITS == 0;
+    records.add(((long) line << (2 * BITS)) | ((long) command << BITS) | outcome);
     oldestMs = Math.min(oldestMs, timeMs);
     newestMs = Math.max(newestMs, timeMs);
   }
@@ -91,16 +96,22 @@ public final class Counter {
 
   public Counted end(Ranges done) {
     List<Line> byIndex = List.copyOf(lines.keySet());
-    int size = counts.size();
+    long[] all = records.build().toArray();
+    Arrays.sort(all);
+    int[] starts =
+        IntStream.rangeClosed(0, all.length)
+            .filter(i -> i == 0 || i == all.length || all[i] != all[i - 1])
+            .toArray();
+    int size = starts.length - 1;
     var groups = new long[Tally.NUMBERS * size];
-    int at = 0;
-    for (Map.Entry<Group, int[]> each : counts.entrySet()) {
-      Group group = each.getKey();
-      groups[at] = byIndex.get(group.line()).user();
-      groups[size + at] = byIndex.get(group.line()).device();
-      groups[2 * size + at] = group.command();
-      groups[3 * size + at] = group.outcome();
-      groups[4 * size + at++] = each.getValue()[0];
+    for (int at = 0; at < size; at++) {
+      long group = all[starts[at]];
+      Line line = byIndex.get((int) (group >>> (2 * BITS)));
+      groups[at] = line.user();
+      groups[size + at] = line.device();
+      groups[2 * size + at] = (group >>> BITS) % (1 << BITS);
+      groups[3 * size + at] = group % (1 << BITS);
+      groups[4 * size + at] = starts[at + 1] - starts[at];
     }
     var tally =
         new Tally(

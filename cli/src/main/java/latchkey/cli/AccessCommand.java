@@ -1,6 +1,9 @@
 package latchkey.cli;
 
 import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -27,6 +30,13 @@ final class AccessCommand implements Callable<Integer> {
   @Option(names = "--all", description = "Go on past the first " + SHOWN + ".")
   private boolean all;
 
+  @Option(
+      names = "--at",
+      paramLabel = "T",
+      converter = AuditCommand.Time.class,
+      description = "As it was then, by the audit log, with the roles that could be requested.")
+  private @Nullable Instant at;
+
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
   @Mixin private final Output output = new Output();
 
@@ -38,19 +48,22 @@ final class AccessCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Map<String, String> query = query();
+    var query = new HashMap<>(query());
     boolean ofDevice = query.containsKey("device");
     String list = ofDevice ? "principals" : "devices";
-    var view =
-        new ListView(
-            output,
-            list,
+    var columns =
+        new ArrayList<>(
             List.of(
                 Column.of(ofDevice ? "PRINCIPAL" : "DEVICE", "name"),
                 Column.of("PRIVILEGE", "privilege"),
                 ListView.STATE,
                 Column.of("ROLES", "roles"),
                 Column.of("GRANTS", "grants")));
+    if (at != null) {
+      query.put("at", at.toString());
+      columns.add(Column.of("ON REQUEST", "requestable"));
+    }
+    var view = new ListView(output, list, columns);
     try (Connection connection = cluster.connect()) {
       ListReply last =
           new ListPages(connection.client(), connection.credential(), output)

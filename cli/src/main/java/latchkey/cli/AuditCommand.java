@@ -98,6 +98,11 @@ final class AuditCommand implements Callable<Integer> {
   @Option(names = "--csv", description = "Print CSV that is safe to open in a spreadsheet.")
   private boolean csv;
 
+  @Option(
+      names = "--progress",
+      description = "Say how far a long search has come, even if standard error is no terminal.")
+  private boolean showsProgress;
+
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
   @Mixin private final Output output = new Output();
 
@@ -112,6 +117,7 @@ final class AuditCommand implements Callable<Integer> {
     var unanswered = new TreeSet<String>();
     var gaps = new ArrayList<AuditReply.Gap>();
     boolean any = false;
+    var progress = new SearchProgress(showsProgress);
     try (Connection connection = cluster.connect()) {
       String credential = connection.credential();
       String next = null;
@@ -137,7 +143,11 @@ final class AuditCommand implements Callable<Integer> {
         }
         unanswered.addAll(page.unanswered());
         gaps.addAll(requireNonNullElse(page.gaps(), List.of()));
+        progress.clear();
         next = output.print(text) ? page.next() : null;
+        if (next != null) {
+          progress.show(page);
+        }
       } while (next != null);
     }
     if (wouldDeny && any) {

@@ -59,7 +59,7 @@ class AuditReadersTest {
             .toList();
     String next = rest.size() > PAGE ? rest.get(PAGE).toString() : null;
     return new AuditReply(
-        rest.stream().limit(PAGE).map(this::record).toList(), List.of(), null, next);
+        rest.stream().limit(PAGE).map(this::record).toList(), List.of(), null, next, null);
   }
 
   private JsonNode record(int seq) {

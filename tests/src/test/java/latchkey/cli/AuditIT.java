@@ -9,8 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import latchkey.api.AuditQuery;
@@ -18,6 +21,7 @@ import latchkey.api.AuditReply;
 import latchkey.api.ChangeReply;
 import latchkey.api.ChangesRequest;
 import latchkey.api.Json;
+import latchkey.api.ListReply;
 import latchkey.api.PrincipalSpec;
 import latchkey.audit.Records;
 import latchkey.client.Client;
@@ -128,6 +132,7 @@ class AuditIT {
       lab.slowDisk(id, 0);
     }
     assertThat(search("--user job-2 --event redeem"))
+        .allMatch(it -> it.has("roles") && it.path("took_ms").asLong(-1) >= 0)
         .map(it -> it.get("port").asString())
         .isEqualTo(disks);
   }
@@ -193,6 +198,91 @@ class AuditIT {
     assertThat(run(0, "audit --user admin --event mark"))
         .containsPattern("subject=principal:job-9 .*sign_in=\\S+:admin");
     assertThat(run(1, "audit --event login")).contains("no such event", "redeem");
+  }
+
+  @Test
+  void accessAtAnEarlierTimeIsWhatWasListedThen() throws Exception {
+    Path key = Files.writeString(dir.resolve("job-5.key"), lab.file().jobs().get(5).key());
+    var saved = new LinkedHashMap<Instant, Map<String, String>>();
+    saveAccess(saved);
+    apply(
+        """
+        roles: [{name: night, privilege: 15, rules: [{permit: reload}]}]
+        devices: [{name: past-1, address: 192.0.2.77, platform: ios, region: west, groups: [past], secret: a-long-and-random-secret-1}]
+        principals: [{name: carol, kind: engineer, groups: [owls]}]
+        grants:
+          - {name: owls, principal_groups: [owls], device_groups: [past], role: night}
+          - {name: named, principals: [carol], devices: [west-ios-0], role: night}
+          - {name: asking, principals: [job-5], devices: [west-ios-0], role: night, on_request: {approvers: [admin], longest: 4h}}
+        """);
+    saveAccess(saved);
+    String asked =
+        run(0, "request --role night --device west-ios-0 --for 2h --reason x --key-file " + key);
+    String id = asked.replaceFirst("(?s).*?(req-\\w+).*", "$1");
+    saveAccess(saved);
+    run(0, "approve " + id);
+    run(0, "lock carol");
+    saveAccess(saved);
+    assertThat(saved.lastEntry().getValue().get("job-5")).contains(id);
+    run(0, "deny " + id);
+    run(0, "unlock carol");
+    saveAccess(saved);
+    apply(
+        "remove: {principals: [carol], devices: [past-1], grants: [owls, named, asking], roles: [night]}");
+    saveAccess(saved);
+
+    for (var then : saved.entrySet()) {
+      for (var listing : then.getValue().entrySet()) {
+        assertThat(access(listing.getKey() + " --at " + then.getKey()))
+            .as("%s", then.getKey())
+            .isEqualTo(listing.getValue());
+      }
+    }
+    Instant second = List.copyOf(saved.keySet()).get(1);
+    assertThat(run(0, "access device:west-ios-0 --at " + second))
+        .containsPattern("(?m)^job-5 .* night *$");
+    assertThat(run(0, "access carol --at " + second)).contains("past-1");
+    assertThat(run(1, "access job-5 --at " + second + " --key-file " + key))
+        .contains("Only an admin");
+    assertThat(run(1, "access job-5 --at 2999-01-01")).contains("future");
+  }
+
+  private static void apply(String yaml) throws Exception {
+    run(0, "apply " + Files.writeString(dir.resolve("change.yaml"), yaml));
+  }
+
+  private static void saveAccess(Map<Instant, Map<String, String>> saved) throws Exception {
+    saved.put(
+        Instant.now(),
+        Map.of("job-5", access("job-5"), "device:west-ios-0", access("device:west-ios-0")));
+  }
+
+  /** What a listing of now and one of the past both have. */
+  private static String access(String words) throws Exception {
+    var query = new HashMap<String, String>();
+    String[] parts = words.split(" --at ", -1);
+    query.put(
+        parts[0].startsWith("device:") ? "device" : "principal", parts[0].replace("device:", ""));
+    if (parts.length > 1) {
+      query.put("at", parts[1]);
+    }
+    Client client = fleet.client(fleet.device("west-ios-0"));
+    ListReply page =
+        client
+            .list(TestFleet.signIn(client, lab.file().adminKey()), "access", query, null, 1000)
+            .join();
+    return page.records().stream()
+        .filter(it -> it.has("privilege"))
+        .map(
+            it ->
+                List.of(
+                    it.path("name"),
+                    it.path("privilege"),
+                    it.path("roles"),
+                    it.path("grants"),
+                    it.path("status").path("locked")))
+        .toList()
+        .toString();
   }
 
   /** A lab's servers keep four closed files. */

@@ -1,12 +1,12 @@
 package latchkey.audit.columns;
 
-import latchkey.audit.Extent;
 import com.github.luben.zstd.ZstdCompressCtx;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import latchkey.audit.Extent;
 import latchkey.audit.KeyFinder;
 import latchkey.audit.Sifter;
 
@@ -54,14 +54,17 @@ public final class ColumnWriter implements AutoCloseable {
   private int rows;
 
   /** It will be given these records. */
-  public ColumnWriter(Extent all, Sifter.Masking masking) { this.masking = masking; long records = all.ranges().count();
+  public ColumnWriter(Extent all, Sifter.Masking masking) {
+    this.masking = masking;
+    long records = all.ranges().count();
     long pages = Math.max(1, Math.round((double) records / (ColumnPage.BLOCKS * BLOCK_ROWS)));
     rowsInPage = (int) Math.max(1, Math.ceilDiv(records, pages));
     int count = Math.clamp(rowsInPage / BLOCK_ROWS, 1, ColumnPage.BLOCKS);
     long rowsInASlice = records * SLICE_MS / Math.max(1, all.newestMs() - all.oldestMs());
     slices = count / Math.clamp(rowsInASlice / BLOCK_ROWS, 1, count);
     lanes = count / slices;
-    blocks = Stream.generate(BlockWriter::new).limit((long) slices * lanes).toArray(BlockWriter[]::new);
+    blocks =
+        Stream.generate(BlockWriter::new).limit((long) slices * lanes).toArray(BlockWriter[]::new);
   }
 
   /** Takes whole lines, about a megabyte of them at most. */

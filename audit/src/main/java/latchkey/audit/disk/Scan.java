@@ -1,6 +1,5 @@
 package latchkey.audit.disk;
 
-import latchkey.audit.Extent;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
@@ -20,6 +19,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import latchkey.audit.Extent;
 import latchkey.audit.Found;
 import latchkey.audit.Key;
 import latchkey.audit.KeyFinder;
@@ -166,7 +166,10 @@ final class Scan implements Closeable {
             && results.wants(Place.before(nextPageMs())); ) {
       taken.add(unread.remove());
       boolean nextIsNeeded = nextPageMs() <= search.after().timeMs();
-      weight += !taken.getLast().isByColumn() || !isDense ? 1 : nextIsNeeded ? PAGES_AT_ONCE / 4 : PAGES_AT_ONCE;
+      weight +=
+          !taken.getLast().isByColumn() || !isDense
+              ? 1
+              : nextIsNeeded ? PAGES_AT_ONCE / 4 : PAGES_AT_ONCE;
     }
     long untilMs = Math.min(search.untilMs(), results.endMs());
     var reads =
@@ -219,7 +222,10 @@ final class Scan implements Closeable {
     if (extent.oldestMs() < search.after().timeMs() || extent.newestMs() >= untilMs) {
       rows.keepPeriod(search.after().timeMs(), untilMs);
     }
-    for (Key key : search.keys()) { rows.keep(key); } rows.keep(sifter);
+    for (Key key : search.keys()) {
+      rows.keep(key);
+    }
+    rows.keep(sifter);
     OptionalLong endMs = rows.keepOldest(search.limit());
     List<Stored> records = Stored.parseAll(new String(rows.lines(), ISO_8859_1));
     return new Read(records.stream().filter(search::spans).toList(), endMs);

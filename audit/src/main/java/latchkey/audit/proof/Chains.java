@@ -44,7 +44,7 @@ final class Chains {
 
   private final Set<RunId> begunMeanwhile = ConcurrentHashMap.newKeySet();
 
-private long expiredBeforeMs = Long.MIN_VALUE;
+  private long expiredBeforeMs = Long.MIN_VALUE;
   private long allSignFromMs = Long.MAX_VALUE;
 
   Chains(List<X509Certificate> authorities, Findings findings) {
@@ -95,7 +95,7 @@ private long expiredBeforeMs = Long.MIN_VALUE;
     }
   }
 
-/** Reports each break in a chain. */
+  /** Reports each break in a chain. */
   void link(long nowMs) {
     findWhatHasExpired(nowMs);
     chains.forEach(
@@ -134,7 +134,10 @@ private long expiredBeforeMs = Long.MIN_VALUE;
       return Finding.Kind.UNTRUSTED;
     }
     if (chain == null) {
-      boolean wouldBeSigned = record.timeMs() > allSignFromMs && !mayHaveLostItsStart(record) && !begunMeanwhile.contains(run);
+      boolean wouldBeSigned =
+          record.timeMs() > allSignFromMs
+              && !mayHaveLostItsStart(record)
+              && !begunMeanwhile.contains(run);
       return wouldBeSigned ? Finding.Kind.ADDED : Finding.Kind.UNSIGNED;
     }
     Statement last = chain.statements.isEmpty() ? null : chain.statements.lastEntry().getValue();

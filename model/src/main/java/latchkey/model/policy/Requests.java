@@ -124,6 +124,13 @@ public record Requests(Estate estate, Principal caller) {
     return decided(asked, State.APPROVED, caller.name(), nowMs, untilMs);
   }
 
+  /** A request as it stood once it was approved, as far as that bears on access. */
+  public static Grant approved(
+      String id, Grant rule, String user, List<String> devices, long atMs, long durationMs) {
+    var request = new AccessRequest(rule.name(), "", durationMs, atMs, State.APPROVED, "", atMs);
+    return grant(id, rule.role(), List.of(user), devices, atMs + durationMs, request);
+  }
+
   /** Also ends one that was approved. */
   public Grant deny(String id, long nowMs) {
     Grant asked = find(id);
@@ -369,7 +376,8 @@ public record Requests(Estate estate, Principal caller) {
         .anyMatch(it -> !isLocked.test(it.name()) && inviter.filter(desk -> desk.is(it)).isEmpty());
   }
 
-  private static long longestMs(Grant rule) {
+  /** Of a grant that is given on request. */
+  public static long longestMs(Grant rule) {
     return rule.onRequest().orElseThrow().longestMs();
   }
 

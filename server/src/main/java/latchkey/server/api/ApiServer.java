@@ -43,7 +43,7 @@ public final class ApiServer implements AutoCloseable {
       RequestMetrics requests)
       throws IOException {
     var changes = new ChangeEndpoints(broker, auditSearch);
-    var reads = new ReadEndpoints(broker);
+    var reads = new ReadEndpoints(broker, auditSearch);
     var endpoints = new ArrayList<Endpoint>(changes.all());
     endpoints.addAll(reads.all());
     endpoints.addAll(new EnrolmentEndpoints(broker).all());

@@ -2,9 +2,7 @@ package latchkey.server.api;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.DateTimeException;
 import java.time.Instant;
-import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashSet;
@@ -87,12 +85,12 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
     var filter = AuditFilter.of(given);
     int limit = (int) given.number("limit", DEFAULT_LIMIT, 1, AuditQuery.MAX_LIMIT);
     Optional<Cursor> cursor = given.find("after").map(Cursor::parse);
-    Place since = Place.before(timeMs(given, "since").orElse(0L));
+    Place since = Place.before(given.timeMs("since").orElse(0L));
     var search =
         new Search(
             keys(given),
             cursor.map(Cursor::after).filter(place -> place.compareTo(since) > 0).orElse(since),
-            timeMs(given, "until").orElse(Long.MAX_VALUE),
+            given.timeMs("until").orElse(Long.MAX_VALUE),
             limit);
 
     String filters =
@@ -169,14 +167,6 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
     return event;
   }
 
-  private static Optional<Long> timeMs(Parameters given, String name) {
-    try {
-      return given.find(name).map(text -> OffsetDateTime.parse(text).toInstant().toEpochMilli());
-    } catch (DateTimeException | ArithmeticException e) {
-      throw Refused.invalid("'" + name + "' is a time such as 2027-01-05T22:00:00Z.");
-    }
-  }
-
   /** The records are JSON already, and go out as they are stored, but for secrets. */
   private Page shown(SignIn by, Found found, AuditFilter filter, int limit) {
     var remasking = new Remasking(Platforms.in(broker::view));
@@ -218,6 +208,11 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
               page.through()
                   .map(place -> new Cursor(place, List.copyOf(answer.silent())).text())
                   .ifPresent(next -> json.writeStringProperty("next", next));
+              page.through()
+                  .ifPresent(
+                      place ->
+                          json.writeStringProperty(
+                              "reached", Instant.ofEpochMilli(place.timeMs()).toString()));
             }));
   }
 

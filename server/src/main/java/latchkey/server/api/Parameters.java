@@ -1,5 +1,7 @@
 package latchkey.server.api;
 
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,5 +30,13 @@ record Parameters(Map<String, List<String>> given) {
       throw Refused.invalid("'%s' is a number from %d to %d.".formatted(name, least, most));
     }
     return number;
+  }
+
+  Optional<Long> timeMs(String name) {
+    try {
+      return find(name).map(text -> OffsetDateTime.parse(text).toInstant().toEpochMilli());
+    } catch (DateTimeException | ArithmeticException e) {
+      throw Refused.invalid("'" + name + "' is a time such as 2027-01-05T22:00:00Z.");
+    }
   }
 }

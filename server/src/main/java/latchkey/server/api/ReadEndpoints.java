@@ -1,5 +1,6 @@
 package latchkey.server.api;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -20,6 +21,7 @@ import latchkey.api.ListReply;
 import latchkey.api.RecordKind;
 import latchkey.api.Slugs;
 import latchkey.api.WhoamiReply;
+import latchkey.audit.ClusterSearch;
 import latchkey.directory.CodeLocks;
 import latchkey.feed.Knowledge;
 import latchkey.feed.View;
@@ -31,6 +33,7 @@ import latchkey.model.Standing;
 import latchkey.model.credentials.SignIn;
 import latchkey.model.estate.Estate;
 import latchkey.model.estate.Principal;
+import latchkey.model.marks.LocalLocks;
 import latchkey.model.names.Abbreviations;
 import latchkey.model.policy.AdminRight;
 import latchkey.model.policy.Need;
@@ -68,14 +71,16 @@ final class ReadEndpoints implements AutoCloseable {
 
   private final Broker broker;
   private final Throttle turns;
+  private final PastEstates pastEstates;
   private final Rows rows = new Rows();
   private final HeldEstates snapshots = new HeldEstates();
   private final ScheduledExecutorService worker =
       Executors.newSingleThreadScheduledExecutor(
           Priority.lowered(Thread.ofPlatform().daemon().name("api-reads").factory()));
 
-  ReadEndpoints(Broker broker) {
+  ReadEndpoints(Broker broker, ClusterSearch auditLog) {
     this.broker = broker;
+    pastEstates = new PastEstates(broker, auditLog, worker);
     turns = broker.pressure().throttle(PAGES);
   }
 
@@ -219,38 +224,67 @@ final class ReadEndpoints implements AutoCloseable {
     List<String> named = call.query().getOrDefault("principal", List.of());
     boolean own =
         !call.query().containsKey("device")
+            && !call.query().containsKey("at")
             && SignIn.verify(call.bearer(), broker.keyring())
                 .filter(by -> named.stream().map(Names::fold).allMatch(by.principal()::equals))
                 .isPresent();
     return (own ? judge(call) : judge(call, Need.READ))
-        .thenCompose(reader -> audited(reader, call, () -> access(reader, call)));
+        .thenCompose(
+            reader ->
+                pastOf(reader, call)
+                    .thenCompose(past -> audited(reader, call, () -> access(reader, past, call))));
   }
 
-  private Reply access(Reader reader, Call call) {
-    var given = Parameters.of(call, "principal", "device", "after", "limit");
+  private CompletableFuture<Optional<Rewind.Past>> pastOf(Reader reader, Call call) {
+    return new Parameters(call.query())
+        .timeMs("at")
+        .map(timeMs -> pastEstates.at(timeMs, reader.view()).thenApply(Optional::of))
+        .orElse(completedFuture(Optional.empty()));
+  }
+
+  private Reply access(Reader reader, Optional<Rewind.Past> past, Call call) {
+    var given = Parameters.of(call, "principal", "device", "at", "after", "limit");
     Optional<String> device = given.find("device");
     if (device.isPresent() && given.find("principal").isPresent()) {
       throw Refused.invalid("Give a principal or a device, not both.");
     }
     Paging paging = Paging.of(given);
-    View view = reader.view();
+    Estate estate = past.map(Rewind.Past::estate).orElse(reader.view().estate());
+    Rows.Enforced enforced =
+        past.map(
+                it ->
+                    new Rows.Enforced(
+                        reader.view().marks(), LocalLocks.NONE, it.timeMs(), it.locks(), true))
+            .orElseGet(reader::enforced);
+    String principal =
+        Abbreviations.principalOf(given.find("principal").orElse(reader.by().principal()), estate);
     Rows.Access access =
         device.isPresent()
             ? rows.to(
-                Specs.knownDevice(view, device.get()),
-                view.estate(),
-                reader.enforced(),
+                Specs.known(RecordKind.DEVICE, Names.device(device.get()), estate.devices()::get),
+                estate,
+                enforced,
                 paging.after())
             : rows.of(
-                Specs.knownPrincipal(view, given.find("principal").orElse(reader.by().principal())),
-                view.estate(),
-                reader.enforced(),
+                Specs.known(RecordKind.PRINCIPAL, principal, estate.accounts()::get).principal(),
+                estate,
+                enforced,
                 paging.after());
     Map<String, Object> about = reader.about();
     if (paging.after().isEmpty()) {
       about.put("total", access.total().getAsLong());
     }
-    return paging.reply(access.rows(), about);
+    return paging.reply(
+        past.isPresent() ? access.rows().map(ReadEndpoints::withOnlyItsLock) : access.rows(),
+        about);
+  }
+
+  /** The log does not say who had enrolled at an earlier time, or which keys worked. */
+  private static Map<String, Object> withOnlyItsLock(Map<String, Object> row) {
+    if (row.get("status") instanceof Map<?, ?> status) {
+      row.put("status", Map.of("locked", Boolean.TRUE.equals(status.get("locked"))));
+    }
+    return row;
   }
 
   private CompletableFuture<Reply> whoami(Call call) {
@@ -318,7 +352,7 @@ final class ReadEndpoints implements AutoCloseable {
           Reply reply = sayingIfBehind(reader, page);
           var given = new Parameters(call.query());
           List<String> filters =
-              Stream.of("name", "group", "only", "principal", "device")
+              Stream.of("name", "group", "only", "principal", "device", "at")
                   .flatMap(name -> given.find(name).map(it -> name + "=" + it).stream())
                   .toList();
           broker

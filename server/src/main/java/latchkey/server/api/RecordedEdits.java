@@ -94,6 +94,21 @@ public record RecordedEdits(Keyring keyring, Layout layout, String standInSecret
 
   /** Throws {@link Refused} unless they fit this view, all together. */
   public List<Edit> plan(List<Recorded> records, View view) {
+    ChangePlan plan = planned(records, view.estate(), view.level());
+    try {
+      plan.checkLocks(view);
+    } catch (Rejection e) {
+      throw Refused.invalid(String.valueOf(e.getMessage()));
+    }
+    return plan.edits().stream().flatMap(edit -> afterItsRemoval(edit, view.estate())).toList();
+  }
+
+  /** What they would make of this estate if nothing were locked. */
+  Estate after(List<Recorded> records, Estate estate, int level) {
+    return planned(records, estate, level).after();
+  }
+
+  private ChangePlan planned(List<Recorded> records, Estate estate, int level) {
     try {
       ObjectNode request = JsonMapper.shared().createObjectNode();
       request.put("new_device_secret", DeviceSecrets.STAND_IN + standInSecret);
@@ -113,12 +128,9 @@ public record RecordedEdits(Keyring keyring, Layout layout, String standInSecret
           request.withArrayProperty(list).add(asARequestHasIt(after));
         }
       }
-      var specs = new Specs(keyring, layout, 1, view.level());
-      var plan =
-          new ChangePlan(
-              Json.bind(request, ChangesRequest.class), view.estate(), specs, LocalDate.EPOCH);
-      plan.checkLocks(view);
-      return plan.edits().stream().flatMap(edit -> afterItsRemoval(edit, view.estate())).toList();
+      var specs = new Specs(keyring, layout, 1, level);
+      return new ChangePlan(
+          Json.bind(request, ChangesRequest.class), estate, specs, LocalDate.EPOCH);
     } catch (Rejection | JacksonException e) {
       throw Refused.invalid(String.valueOf(e.getMessage()));
     }

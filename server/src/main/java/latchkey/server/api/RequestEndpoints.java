@@ -134,13 +134,22 @@ record RequestEndpoints(Broker broker, EstateEdits edits) {
   /** It has no {@code after}, so a restore that replays it drops the request, and revives none. */
   private static List<String> auditRecord(String action, Requested request) {
     return List.of(
-        "action", action,
-        "grant", request.id(),
-        "user", request.user(),
-        "requested_role", request.role(),
-        "devices", String.join(" ", request.devices()),
-        "duration", request.duration(),
-        "reason", request.reason());
+        "action",
+        action,
+        "grant",
+        request.id(),
+        "user",
+        request.user(),
+        "requested_role",
+        request.role(),
+        "devices",
+        String.join(" ", request.devices()),
+        "duration",
+        request.duration(),
+        "under",
+        request.grant(),
+        "reason",
+        request.reason());
   }
 
   private Requested shown(Grant grant, Requests requests) {

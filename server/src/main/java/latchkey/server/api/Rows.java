@@ -61,23 +61,49 @@ final class Rows {
     OWN
   }
 
-  /** What the server that answers enforces. */
-  record Enforced(Marks marks, LocalLocks local, long timeMs) {
+  /**
+   * What the server that answers enforces, or did.
+   *
+   * @param pastLocks as in {@link Rewind.Past}
+   * @param withRequestable whether a grant that is given on request counts too
+   */
+  record Enforced(
+      Marks marks,
+      LocalLocks local,
+      long timeMs,
+      Map<String, Boolean> pastLocks,
+      boolean withRequestable) {
+    Enforced(Marks marks, LocalLocks local, long timeMs) {
+      this(marks, local, timeMs, Map.of(), false);
+    }
+
     Predicate<Grant> giving(Estate estate, Principal principal, Device device) {
       return it ->
           it.covers(principal, device)
-              && estate.policy().isInForce(it, principal, device, Occasion.at(timeMs));
+              && (estate.policy().isInForce(it, principal, device, Occasion.at(timeMs))
+                  || isRequestable(it));
+    }
+
+    private boolean isRequestable(Grant grant) {
+      return withRequestable
+          && grant.onRequest().isPresent()
+          && !grant.conditions().haveEndedAt(timeMs);
     }
 
     List<Grant> narrowAmong(List<Grant> grants) {
       return grants.stream()
-          .filter(it -> !it.isPlain() && it.conditions().holdOn(Occasion.at(timeMs)))
+          .filter(
+              it ->
+                  !it.isPlain()
+                      && (it.conditions().holdOn(Occasion.at(timeMs)) || isRequestable(it)))
           .toList();
     }
 
     boolean locks(Subject subject) {
-      return marks.lockOn(subject) != 0
-          || local.against(subject.principal(), subject.device()) != null;
+      return pastLocks.getOrDefault(
+          subject.id(),
+          marks.lockOn(subject) != 0
+              || local.against(subject.principal(), subject.device()) != null);
     }
   }
 
@@ -268,17 +294,26 @@ final class Rows {
 
   private static Map<String, Object> access(
       String name, Estate estate, List<Grant> candidates, Predicate<Grant> covers) {
-    List<Grant> grants = candidates.stream().filter(covers).toList();
+    List<Grant> covering = candidates.stream().filter(covers).toList();
+    List<Grant> grants = covering.stream().filter(it -> it.onRequest().isEmpty()).toList();
     List<String> roles = grants.stream().map(Grant::role).distinct().sorted().toList();
     Map<String, Object> row = named(name);
-    row.put(
-        "privilege",
-        roles.stream()
-            .mapToInt(role -> requireNonNull(estate.policy().roles().get(role)).privilege())
-            .max()
-            .orElseThrow());
+    roles.stream()
+        .mapToInt(role -> requireNonNull(estate.policy().roles().get(role)).privilege())
+        .max()
+        .ifPresent(privilege -> row.put("privilege", privilege));
     row.put("roles", roles);
     row.put("grants", grants.stream().map(Grant::name).toList());
+    if (grants.size() < covering.size()) {
+      row.put(
+          "requestable",
+          covering.stream()
+              .filter(it -> it.onRequest().isPresent())
+              .map(Grant::role)
+              .distinct()
+              .sorted()
+              .toList());
+    }
     return row;
   }
 
