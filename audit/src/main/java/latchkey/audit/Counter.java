@@ -111,7 +111,7 @@ public final class Counter {
       groups[size + at] = line.device();
       groups[2 * size + at] = (group >>> BITS) % (1 << BITS);
       groups[3 * size + at] = group % (1 << BITS);
-      groups[4 * size + at] = starts[at + 1] - starts[at];
+      groups[4 * size + at] = (long) starts[at + 1] - starts[at];
     }
     var tally =
         new Tally(

@@ -1,6 +1,6 @@
 package latchkey.server.api;
 
-import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
 
 import java.time.Instant;
 import java.util.ArrayList;
@@ -175,7 +175,7 @@ final class Rewind {
         .filter(rule -> account != null && rule.covers(account.principal()) && !devices.isEmpty())
         .filter(rule -> !approval.has("under") || rule.name().equals(text(approval, "under")))
         .max(
-            comparing(
+            comparingLong(
                 rule ->
                     devices.stream()
                         .map(estate.devices()::get)
