@@ -459,6 +459,7 @@ paths:
       parameters:
         - {name: principal, in: query, schema: {type: string}}
         - {name: device, in: query, schema: {type: string}}
+        - {name: at, in: query, description: "As it was then, by the audit log, with the roles that could be requested. It needs the right read.", schema: {type: string, format: date-time}}
         - {$ref: "#/components/parameters/After"}
         - {$ref: "#/components/parameters/Limit"}
       responses:
@@ -1355,12 +1356,13 @@ components:
         locks: {type: array, items: {$ref: "#/components/schemas/Lock"}}
     Access:
       type: object
-      required: [name, privilege, roles, grants, status]
+      required: [name, roles, grants, status]
       properties:
         name: {type: string, description: "A device's, or if a device was asked about, a principal's."}
-        privilege: {type: integer}
+        privilege: {type: integer, description: "Absent only with at, where every role had to be requested."}
         roles: {type: array, items: {type: string}}
         grants: {type: array, items: {type: string}}
+        requestable: {type: array, items: {type: string}, description: "With at, the roles that could be requested."}
         status: {$ref: "#/components/schemas/Status"}
     WhoamiReply:
       type: object
@@ -1490,6 +1492,7 @@ components:
           description: On the first page, the periods of which a region has lost records. That region is also unanswered.
           items: {$ref: "#/components/schemas/Gap"}
         next: {type: string, description: "Present if there may be more, even on an empty page."}
+        reached: {type: string, format: date-time, description: "With next, the time that the search has come to."}
     Gap:
       type: object
       required: [region, until]

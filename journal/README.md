@@ -89,6 +89,9 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 
 ## The audit log
 
+- [Closed audit files by column](audit-columns.md)
+- [Proving the audit log](audit-proof.md)
+- [Who had access at an earlier time](access-at.md)
 - [What an audit record costs to write](audit-writing.md)
 - [Which members a server polls](audit-holders.md)
 - [Filtering a search where the records are](audit-sifting.md)

@@ -1,0 +1,36 @@
+# Proving the audit log
+
+## The problem
+
+Records had numbers and three copies, but whoever could write to the disks could change all three, and an auditor could show nothing to an outsider. The check must name what was changed, dropped, moved or added. It must stay silent for retention, repairs, crashes, rotations and upgrades, which is the harder half.
+
+## The choices
+
+These were settled by reasoning, and only the last column was built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What is chained | Each record's hash in the next. That is 16 bytes that do not compress, which doubles a record | A hash for each 1,024 records, in a checkpoint that names the one before: about 0.1 bytes a record |
+| Where checkpoints live | A file or a stream of their own, which would need its own copies, repair, retention and export | They are records |
+| The key | One for the cluster, which any server could use in another's name | The process's key for the link. Its certificate is in each checkpoint, so a renewal needs no step, and `openssl` needs only the authority |
+| When a batch is hashed | As it is numbered. A refused batch may be on no disk, or on one, and would look like a drop | Once its outcome is known, while the next batch is being synced. Refused ones are signed as such |
+| Naming one record among 1,024 | Smaller stretches | Two sums of the records' hashes, one weighted by place. Their differences' ratio is the place of a single change. It only points, and the hash proves |
+| Retention | A signed note of each deletion, from three machines that delete at different times | Each checkpoint states the retention, and its time |
+
+A checkpoint is written only once the one before it is kept. Otherwise a crash after a refused one would leave a hole in the chain.
+
+A run's first record is a checkpoint that covers nothing. So a run with no checkpoint, at a time when the cluster was at level 7, has been made up.
+
+## What I changed my mind on
+
+I first signed once a minute. But a lab is stopped by a kill, so a short trial left every record unsigned, and so would any crash of a quiet server. A process now also signs after a second's silence. It earns one such turn a minute and can save 30, so a trickle costs at most two checkpoints a minute.
+
+## What a checkpoint could leak
+
+A reader who is not an admin sees `bad_credentials` where the record says `locked`. With the hashes, that reader could test which it was, and so learn that a password was right. A search therefore withholds the signed text and the signature from all but admins.
+
+## What it cannot do
+
+- A record that is added after a crashed run's last checkpoint looks like a true one, and both are listed as `unsigned`. The next run could sign that end, but only after it has heard from every member, since one may hold a batch that its own disk lacks.
+- Lines that have only changed places are seen in a server's files and in segments, but not in a member's other files, where repairs arrive newest first. Their order is in their numbers anyway.
+- It holds every stretch in memory, so a check of billions of records has to go run by run.
