@@ -22,7 +22,8 @@ import latchkey.server.audit.Remasking;
 
 /**
  * Times one member's part in searches of the files that {@link ManyRecords} wrote. Its arguments
- * are their folder and, to pack them first, another folder for the result. {@code -DindexOnly=true} times only what each file costs a search that finds nothing in it.
+ * are their folder and, to pack them first, another folder for the result. {@code -DindexOnly=true}
+ * times only what each file costs a search that finds nothing in it.
  */
 public final class SearchBenchmark {
   private SearchBenchmark() {}
@@ -43,11 +44,15 @@ public final class SearchBenchmark {
       long bytes = filesIn(folder).stream().mapToLong(it -> it.toFile().length()).sum();
       System.out.printf("%d records, %.1f bytes each%n", records, (double) bytes / records);
       time(shelf, "absent user", List.of(new Key(Key.Kind.USER, "nobody")), "");
-      if (Boolean.getBoolean("indexOnly")) { return; }
-      time(shelf, "absent word", List.of(), "reload"); time(shelf, "pattern", List.of(), "neighbor 10\\.7\\.7\\.\\d+ shut");
+      if (Boolean.getBoolean("indexOnly")) {
+        return;
+      }
+      time(shelf, "absent word", List.of(), "reload");
+      time(shelf, "pattern", List.of(), "neighbor 10\\.7\\.7\\.\\d+ shut");
       time(shelf, "device", List.of(new Key(Key.Kind.DEVICE, VariedRecords.device(22_500))), "");
       time(shelf, "engineer", List.of(new Key(Key.Kind.USER, "engineer-350")), "");
-      time(shelf, "rare engineer", List.of(new Key(Key.Kind.USER, "engineer-3500")), ""); count(shelf);
+      time(shelf, "rare engineer", List.of(new Key(Key.Kind.USER, "engineer-3500")), "");
+      count(shelf);
     }
   }
 
