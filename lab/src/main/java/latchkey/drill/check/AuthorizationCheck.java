@@ -5,7 +5,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import latchkey.drill.history.Answer;
 import latchkey.drill.history.Exchange;
 import latchkey.drill.history.Session;
@@ -33,7 +32,7 @@ final class AuthorizationCheck {
   /**
    * Returns the requests whose answers depended on the session's revoked login and nothing else.
    */
-  List<Request> check(Session session, Function<Span, Shell> shellAt) {
+  List<Request> check(Session session, Shell shell) {
     String role = cluster.run.principals().get(session.principal()).role();
     String platform = cluster.run.devices().get(session.device()).platform();
     var permitted = permittedByGrant.computeIfAbsent(new Grant(role, platform), this::permittedBy);
@@ -49,7 +48,6 @@ final class AuthorizationCheck {
       var request =
           cluster.request(
               session, Operation.of(session, exchange), Need.LINE, exchange, Span.of(exchange));
-      var shell = shellAt.apply(request.when());
       if (kind == Exchange.Kind.LOOK_UP || (linux && kind == Exchange.Kind.EXEC)) {
         var duty = credentials.lockDuty(session, request).and(shell.lookUpDuty(request));
         judge.weigh(request, duty, Revocation.NONE);
@@ -102,8 +100,7 @@ final class AuthorizationCheck {
           ? new Duty.Either(Cause.MARK)
           : marked;
     }
-    boolean mayHide = loggedOut && shell.mayHideLogout(request.when());
-    boolean mayBorrow = aged instanceof Duty.Deny && (mayHide || shell.mayHaveLiveLogin(request));
+    boolean mayBorrow = aged instanceof Duty.Deny && shell.mayHaveLiveLogin(request);
     var unmarked = mayBorrow ? new Duty.Either(Cause.EXPIRY) : aged;
     if (shell.mayBeForgotten(request.when())) {
       unmarked = unmarked.and(new Duty.Either(Cause.NO_LOGIN));

@@ -35,7 +35,6 @@ public final class Checker {
   private final List<ShutOut> shutOuts = new ArrayList<>();
   private final List<Night> nights = new ArrayList<>();
   private final Marks marks = new Marks();
-  private final Commit commit = new Commit();
   private long sessions;
 
   private Checker(History history) {
@@ -55,10 +54,7 @@ public final class Checker {
 
   private void collect(Entry entry) {
     switch (entry) {
-      case Session session -> {
-        sessions++;
-        commit.learn(session);
-      }
+      case Session session -> sessions++;
       case SignIn signIn -> signIns.add(signIn);
       case FaultSpan fault -> faults.add(fault);
       case Search search -> searches.add(search);
@@ -78,7 +74,7 @@ public final class Checker {
       forEachSession(cluster.restores::learn);
     }
     var credentials = new Credentials(cluster, marks, signIns);
-    var lines = new Lines(cluster, marks, commit);
+    var lines = new NamedLines(cluster, marks);
     var findings = new Findings();
     var judge =
         new Judge(
@@ -107,7 +103,6 @@ public final class Checker {
               lines.add(session, credentials.loginOf(session));
             }
           });
-      lines.findBars();
       forEachSession(
           session -> {
             if (session.device() % shares == current) {

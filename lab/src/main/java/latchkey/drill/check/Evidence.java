@@ -11,7 +11,7 @@ import latchkey.drill.history.SignIn;
 import latchkey.drill.history.Timed;
 
 /** Puts together what someone needs to debug one answer. */
-record Evidence(Cluster cluster, Credentials credentials, Lines lines) {
+record Evidence(Cluster cluster, Credentials credentials, NamedLines lines) {
   private static final int NEIGHBOURS = 8;
 
   Example of(Request request, String what) {
@@ -65,7 +65,7 @@ record Evidence(Cluster cluster, Credentials credentials, Lines lines) {
             + cluster.run.regions().get(signIn.region()));
     context.add("mint: " + describe(session.mints().getLast()));
     credentials.describeMarks(session).forEach(mark -> context.add("mark: " + mark));
-    lines.describe(session, request.when()).forEach(context::add);
+    lines.of(session).describe(request.when()).forEach(context::add);
     // The redemptions, starts and stops matter however long ago they were.
     session.exchanges().stream()
         .sorted(

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The logins of one {@link Line} from feature level 5 on. None ever leaves it by a record. */
+/** The logins of one {@link Line}. None ever leaves it by a record. */
 final class NamedLine {
   final Line.Kind kind;
 
@@ -17,12 +17,9 @@ final class NamedLine {
     this.kind = kind;
   }
 
-  /** Before the level's commit, the stop of a revoked shell gave its name back. */
-  void add(Login login, long committedUs) {
+  void add(Login login) {
     logins.add(login);
-    if (kind == Line.Kind.SHARED
-        && login.openedUs() != Times.NEVER
-        && Math.max(login.stopSentUs(), login.revocation().fromUs()) > committedUs) {
+    if (kind == Line.Kind.SHARED && login.openedUs() != Times.NEVER) {
       revokedUs = Math.min(revokedUs, login.revocation().savedUs());
     }
   }

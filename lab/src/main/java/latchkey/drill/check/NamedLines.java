@@ -8,21 +8,19 @@ import java.util.stream.Stream;
 import latchkey.drill.history.Mark;
 import latchkey.drill.history.Session;
 
-/** The lines of some devices from feature level 5 on, and the marks that retire their names. */
+/** The lines of some devices, and the marks that retire their names. */
 final class NamedLines {
   private record SignInOn(int device, String signIn) {}
 
   private final Cluster cluster;
   private final Marks marks;
-  private final Commit commit;
   private final Map<Line, NamedLine> lines = new HashMap<>();
   private final Map<SignInOn, List<Submission>> tokenMarks = new HashMap<>();
   private final Map<Pair, Long> firstRadiusLoginUs = new HashMap<>();
 
-  NamedLines(Cluster cluster, Marks marks, Commit commit) {
+  NamedLines(Cluster cluster, Marks marks) {
     this.cluster = cluster;
     this.marks = marks;
-    this.commit = commit;
   }
 
   /** Takes every session that has a token, since a mark on an unspent one retires a name too. */
@@ -35,7 +33,7 @@ final class NamedLines {
     if (login.mayOpenUs() == Times.NEVER) {
       return;
     }
-    of(session).add(login, session.hasLoginNames() ? Long.MIN_VALUE : commit.when().toUs());
+    of(session).add(login);
     if (session.protocol() == Session.Protocol.RADIUS) {
       firstRadiusLoginUs.merge(Pair.of(session), login.mayOpenUs(), Math::min);
     }
@@ -45,8 +43,7 @@ final class NamedLines {
     return lines.computeIfAbsent(Line.of(cluster.run, session), key -> new NamedLine(key.kind()));
   }
 
-  /** {@code barredUs} is from when a bar of the earlier level may have ended it for good. */
-  NamedShell shellOf(Session session, Login login, long barredUs) {
+  Shell shellOf(Session session, Login login) {
     var line = of(session);
     var retirement = by(retiring(session, onThePrincipal(session)), session, login);
     var ending =
@@ -54,16 +51,8 @@ final class NamedLines {
             ? by(retiring(session, onItsLoginsThere(session)), session, login)
             : retirement;
     boolean nameInDoubt =
-        line.kind == Line.Kind.SHARED
-            && (!session.hasLoginNames() || (session.ignoredName() && !isStanding(session)));
-    return new NamedShell(
-        cluster,
-        login,
-        line,
-        retirement.orFrom(barredUs),
-        ending.orFrom(barredUs),
-        nameInDoubt,
-        keptUntilUs(session, login));
+        line.kind == Line.Kind.SHARED && session.ignoredName() && !isStanding(session);
+    return new Shell(cluster, login, line, retirement, ending, nameInDoubt, keptUntilUs(login));
   }
 
   /** What these changes do to the login, along with those that end it whatever its name. */
@@ -92,9 +81,6 @@ final class NamedLines {
 
   /** The changes that retire the session's name, if they follow its mint. */
   private Stream<Submission> retiring(Session session, Stream<Submission> ifStanding) {
-    if (!session.hasLoginNames()) {
-      return Stream.empty();
-    }
     String device = cluster.run.devices().get(session.device()).name();
     return Stream.concat(
         marks.revoking(Mark.Subject.DEVICE, device),
@@ -156,15 +142,13 @@ final class NamedLines {
   private Revocation after(Session session, Login login, Stream<Submission> changes) {
     var mint = Span.of(session.mints().getLast());
     boolean named = !session.ignoredName() || isStanding(session);
-    // An older login counts as redeemed at the commit.
-    long chosenUs = Math.max(mint.fromUs(), commit.when().fromUs());
     var retirement = Revocation.NONE;
     for (var change : changes.toList()) {
       long knownUs =
           Math.max(
               cluster.deadlineUs(cluster.homeOf(session), change.savedUs()),
               cluster.deadlineUs(session.clientRegion(), change.savedUs()));
-      if (chosenUs <= knownUs && change.submittedUs() != login.revocation().fromUs()) {
+      if (mint.fromUs() <= knownUs && change.submittedUs() != login.revocation().fromUs()) {
         retirement = retirement.with(change, named && mint.toUs() < change.submittedUs());
       }
     }
@@ -173,9 +157,6 @@ final class NamedLines {
 
   /** From when any later revocation of its principal may end the login, whatever its name. */
   private long doubtFromUs(Session session, Login login, Line.Kind kind) {
-    if (!session.hasLoginNames()) {
-      return commit.when().fromUs();
-    }
     if (kind != Line.Kind.UNIQUE_PORT) {
       return Times.NEVER;
     }
@@ -186,11 +167,9 @@ final class NamedLines {
   }
 
   /** A shard that is over its budget drops stopped logins, but none sooner than a token expires. */
-  private long keptUntilUs(Session session, Login login) {
+  private long keptUntilUs(Login login) {
     long leastUs = login.mayOpenUs() + cluster.run.limits().tokenLifetimeUs() - Times.CLOCK_SLACK;
-    return session.hasLoginNames()
-        ? Math.max(Math.max(login.stopSentUs(), leastUs), cluster.budget.mayBeFullUs())
-        : login.stopSentUs();
+    return Math.max(Math.max(login.stopSentUs(), leastUs), cluster.budget.mayBeFullUs());
   }
 
   private static SignInOn signInOn(Session session) {

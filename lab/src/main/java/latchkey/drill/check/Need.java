@@ -16,7 +16,7 @@ enum Need {
   DIRECTORY,
   /** A command record. */
   AUDIT,
-  /** A start or stop record below feature level 5, which the store must have too. */
+  /** A start or stop record. It is judged as {@link #AUDIT} is. */
   COUNT;
 
   static Need of(Exchange exchange) {

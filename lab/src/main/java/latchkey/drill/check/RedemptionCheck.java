@@ -1,7 +1,6 @@
 package latchkey.drill.check;
 
 import java.util.List;
-import java.util.function.Function;
 import latchkey.drill.history.Answer;
 import latchkey.drill.history.Exchange;
 import latchkey.drill.history.Session;
@@ -10,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks every showing of one token: P1, P2, and whether the one decision was right. */
 record RedemptionCheck(Cluster cluster, Credentials credentials, Judge judge) {
 
-  void check(Session session, Login login, Function<Span, Shell> shellAt) {
+  void check(Session session, Login login, Shell shell) {
     var revocation = credentials.withLogout(login.revocation(), session);
     var requests = Copies.of(session);
     Copies winner = null;
@@ -39,7 +38,6 @@ record RedemptionCheck(Cluster cluster, Credentials credentials, Judge judge) {
                         Span.of(session.mints().getLast()),
                         cluster.run.limits().tokenLifetimeUs(),
                         when));
-        var shell = shellAt.apply(when);
         judge.weigh(request, duty.and(shell.barDuty(request)), revocation);
         if (duty instanceof Duty.Permit
             && copy.answer() == Answer.NO

@@ -22,7 +22,7 @@ final class SessionCheck {
     timeToDeny = new TimeToDeny(cluster);
   }
 
-  void check(Session session, Lines lines) {
+  void check(Session session, NamedLines lines) {
     checkMints(session);
     if (session.exchanges().isEmpty()) {
       return;
@@ -37,10 +37,9 @@ final class SessionCheck {
     }
     for (var exchange : session.exchanges()) {
       if (Need.of(exchange).isRecord()) {
-        var need = session.hasLoginNames() ? Need.AUDIT : Need.of(exchange);
         judge.weigh(
             cluster.request(
-                session, Operation.of(session, exchange), need, exchange, Span.of(exchange)),
+                session, Operation.of(session, exchange), Need.AUDIT, exchange, Span.of(exchange)),
             new Duty.Permit(),
             Revocation.NONE);
       }

@@ -40,9 +40,6 @@ final class Times {
   /** P14: how long after its first answer a restarted server counts as overloaded. */
   static final long TO_WARM = 10 * SECOND;
 
-  /** How long after a stop record another server may permit from its cache. */
-  static final long LINE_CACHE = 5 * SECOND;
-
   /** How long an election may take in the directory, or in a shard that had lost its majority. */
   static final long ELECTION = 5 * SECOND;
 

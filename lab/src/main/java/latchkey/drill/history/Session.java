@@ -15,7 +15,7 @@ import latchkey.wire.Since;
  * @param exchanges in the order in which they ended; none if no mint succeeded
  * @param user the login name that the device sent; empty in a file from before numbered names
  * @param ignoredName whether that is another of the principal's names than the mint gave
- * @param standingName the one that the mint gave; empty below feature level 5, or with no token
+ * @param standingName the one that the mint gave; empty with no token
  * @param standInAsks how many of the last mints asked for a stand-in
  * @param stoodIn whether {@code clientRegion} keeps its token in place of the device's own region
  */
@@ -67,11 +67,6 @@ public record Session(
         standingName,
         0,
         false);
-  }
-
-  /** Whether its token was minted at feature level 5 or later. */
-  public boolean hasLoginNames() {
-    return !standingName.isEmpty();
   }
 
   /** How the device redeemed the token. */

@@ -22,18 +22,17 @@ import latchkey.drill.history.Mark;
 import latchkey.drill.history.Session.Protocol;
 import latchkey.drill.workload.Fault;
 import latchkey.testing.KnownIssue;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The rules of feature level 5. {@link LineTest} has those of the levels before it. */
+/** Which names a mark retires, and what that demands of their shells. */
 class LoginNamesTest {
   private static final String TAGGED = "backup+k7m2q9xd";
   private static final String ELSEWHERE = "token:unknown:backup:another-device";
 
-  private final Script drill = new Script().standing("backup");
+  private final Script drill = new Script();
   private final String signIn = drill.jobSignIn(0.5);
 
   @ParameterizedTest
@@ -232,43 +231,6 @@ class LoginNamesTest {
     drill.named(TAGGED);
     logIn(NXOS, 1).command(8, YES);
     assertThat(drill.violations()).containsExactly(P6, WRONG_PERMIT);
-  }
-
-  /** The level is committed between 40 and 41 s. */
-  @Nested
-  class AcrossTheCommit {
-    AcrossTheCommit() {
-      drill.token(JUNOS, 41);
-      drill.standing("").token(JUNOS, 40);
-    }
-
-    @Test
-    void aShellThatWasBarredAtTheCommitStaysBarredAfterItsStop() {
-      drill.revoke(drill.logIn(NXOS, 1).stop(60, YES), 5);
-      drill.standing("backup").logIn(NXOS, 70);
-
-      assertThat(drill.violations()).containsExactly(P6, WRONG_PERMIT);
-    }
-
-    @Test
-    void aNameThatAStopGaveBackBeforeTheCommitMustGoOnWorking() {
-      drill.revoke(drill.logIn(NXOS, 1).stop(8, YES), 5);
-      var good = drill.logIn(NXOS, 10).command(40.5, YES).command(70, YES);
-      assertThat(drill.violations()).isEmpty();
-
-      good.command(40.6, NO).command(71, NO);
-      assertThat(drill.violations()).containsExactly(WRONG_DENIAL, WRONG_DENIAL);
-    }
-
-    @Test
-    void anyLaterRevocationOfItsPrincipalMayEndAnOldLogin() {
-      drill.logIn(IOS, 1).command(70, NO);
-      drill.revoke(TOKEN, ELSEWHERE, 10);
-      assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
-
-      drill.revoke(TOKEN, ELSEWHERE, 60);
-      assertThat(drill.violations()).isEmpty();
-    }
   }
 
   private Script.Shell logIn(int device, double at) {

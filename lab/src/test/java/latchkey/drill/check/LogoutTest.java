@@ -11,11 +11,9 @@ import static latchkey.drill.history.Answer.NO;
 import static latchkey.drill.history.Answer.YES;
 import static latchkey.drill.history.Exchange.Kind.REDEEM;
 import static latchkey.drill.history.Exchange.Kind.START_RECORD;
-import static latchkey.drill.history.Exchange.Kind.STOP_RECORD;
 import static latchkey.drill.history.Mark.Subject.SIGN_IN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
 import latchkey.drill.history.Mark;
 import org.junit.jupiter.api.Test;
 
@@ -60,31 +58,6 @@ class LogoutTest {
     logOut(5);
     drill.revoke(SIGN_IN, signIn, 6);
 
-    assertThat(drill.violations()).containsExactly(P6, WRONG_PERMIT);
-  }
-
-  @Test
-  void aLogoutMakesNoLineCoarse() {
-    logIn(NXOS);
-    logOut(5);
-    var other = drill.logIn(NXOS, 10);
-    drill.revoke(SIGN_IN, drill.jobSignIn(11), 12);
-
-    other.command(15, NO);
-    assertThat(drill.violations()).containsExactly(WRONG_DENIAL);
-  }
-
-  @Test
-  void aCrowdedLineHidesALogoutOnlyUntilItIsEmpty() {
-    var crowd = Stream.generate(() -> logIn(NXOS)).limit(257).toList();
-    crowd.getFirst().command(9, YES);
-    crowd.forEach(shell -> shell.send(STOP_RECORD, 0, 10, WEST_0, YES));
-    logOut(5);
-    assertThat(drill.violations()).isEmpty();
-
-    String later = drill.jobSignIn(19);
-    drill.mint(later, NXOS, 20, YES).send(REDEEM, 0, 20.1, WEST_0, YES).command(30, YES);
-    drill.mark(Mark.Kind.LOGOUT, SIGN_IN, later, 25);
     assertThat(drill.violations()).containsExactly(P6, WRONG_PERMIT);
   }
 

@@ -72,7 +72,7 @@ public final class Script {
   private int rememberedShells = 250_000;
   private String user = "backup";
   private boolean ignoredName;
-  private String standingName = "";
+  private String standingName = "backup";
   private Session.Protocol protocol = Session.Protocol.TACACS_ASCII;
   private String address = "192.0.2.1";
   private int issued;
@@ -152,7 +152,7 @@ public final class Script {
     return this;
   }
 
-  /** From here on, mints are those of feature level 5, and give this standing name. */
+  /** From here on, mints give this standing name. */
   public Script standing(String name) {
     standingName = name;
     return this;
