@@ -938,7 +938,7 @@ components:
       required: [name, kind]
       properties:
         name: {type: string}
-        kind: {type: string, enum: [engineer, job]}
+        kind: {type: string, enum: [engineer, job, service]}
         groups: {type: array, items: {type: string}}
         admin: {type: boolean}
         password_hash: {type: string, description: Argon2id in PHC form.}
@@ -951,6 +951,7 @@ components:
         synced: {$ref: "#/components/schemas/Keeper"}
         aliases: {type: array, items: {type: string}, description: "Other names that an upstream takes for the same person. If it is left out, they stay."}
         emergency_keys: {type: array, items: {type: string}, description: "OpenSSH public keys, as in authorized_keys. If it is left out, they stay."}
+        from_addresses: {type: array, items: {type: string}, description: "The networks that a job's keys or a service's passwords work from."}
     Identity:
       type: object
       description: Who the engineer is at the provider. An empty one removes it.
@@ -969,6 +970,7 @@ components:
       properties:
         id: {type: string}
         hash: {type: string, description: The key's SHA-256 in hexadecimal.}
+        expires: {type: string, format: date-time, description: "A service's password needs it. It cannot change, and may be left out once it is stored."}
     DeviceSpec:
       type: object
       required: [name, address]
@@ -1461,6 +1463,7 @@ components:
         arguments: {type: array, items: {type: string}, description: "The command again, as a program and its arguments. On Linux these are judged in its place."}
         at: {type: string, format: date-time}
         from_address: {type: string, description: Where the user comes from.}
+        emergency: {type: boolean, description: Judge for an emergency sign-in.}
     ExplainReply:
       type: object
       required: [permit, grants, notes]
@@ -1520,6 +1523,13 @@ components:
         can_save: {type: boolean, description: Whether a revocation could be saved through the server that answers.}
         uneven_settings: {type: array, items: {type: string}, description: A sentence for each lifetime or ceiling on which processes differ. Absent if there is none.}
         short_secrets: {type: integer, description: How many devices have a secret below shortest_device_secret. Only if it was asked for.}
+        expiring: {type: array, items: {$ref: "#/components/schemas/Expiry"}, description: "Keys and passwords that expire within 21 days. Only beside short_secrets, and for the right read."}
+    Expiry:
+      type: object
+      required: [key, at]
+      properties:
+        key: {type: string}
+        at: {type: string, format: date-time}
     Shortage:
       type: object
       required: [where, room]

@@ -83,6 +83,8 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [Single sign-on](single-sign-on.md)
 - [Syncing engineers from LDAP](syncing-from-ldap.md)
 - [Change windows](change-windows.md)
+- [Emergency access rests on the last known state](emergency-access-rests-on-the-last-known-state.md)
+- [A service's password is one long sign-in](a-service-password-is-one-long-sign-in.md)
 - [Narrower admin rights](narrower-admin-rights.md)
 - [Patterns that no process can survive](patterns.md)
 - [A platform as a record](platforms-as-records.md)

@@ -66,6 +66,7 @@ NEEDS = {
     "RightsAndReadsIT": Need(8, 65),
     "AuditIT": Need(8, 55),
     "EmergencyIT": Need(8, 150),
+    "ServicesIT": Need(8, 90),
     "LocalLockIT": Need(8, 70),
     "ChangeWindowsIT": Need(8, 80),
     "PowerLossIT": Need(8, 55),

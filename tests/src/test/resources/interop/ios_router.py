@@ -109,6 +109,8 @@ class Login(paramiko.ServerInterface):
                 return [VERSION, "router uptime is 1 day"]
             case ["show", "privilege"]:
                 return ["Current privilege level is 15"]
+            case ["show", "running-config", "view", "full"]:
+                return ["!", *configuration, "end"]
             case ["show", "running-config", *_]:
                 return configuration
             case ["configure", "terminal"] | ["end" | "exit"]:

@@ -220,6 +220,12 @@ public enum Feature {
   /** An engineer can sign in by SSH key inside a cut, and two can extend that past the ceiling. */
   EMERGENCY_ACCESS(7),
 
+  /**
+   * A service logs in with a stored password. That and a job's key can expire, and be held to
+   * addresses.
+   */
+  SERVICES(7),
+
   /** Closed audit files are stored by column. */
   AUDIT_COLUMNS(7),
   /** A server polls only the shard that takes its audit records, and seldom the others. */

@@ -7,14 +7,24 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import latchkey.api.PrincipalSpec;
 import latchkey.config.SecretFile;
 import latchkey.model.Names;
+import latchkey.model.Prefix;
+import latchkey.model.Settings;
 import latchkey.model.credentials.JobKey;
 import latchkey.model.credentials.Passwords;
+import latchkey.model.credentials.ServicePassword;
 import latchkey.model.credentials.Totp;
+import latchkey.model.names.LoginName;
+import latchkey.model.platforms.Platform;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,11 +51,70 @@ final class NewCommand {
   }
 
   @Command(description = "Write a key to NAME.key, and its hash to NAME.yaml.")
-  void job(@Mixin Target target) throws IOException {
+  void job(@Mixin Target target, @Mixin Origin origin, @Mixin Lifetime lifetime)
+      throws IOException {
     target.check();
     JobKey key = JobKey.generate(target.name(), new SecureRandom());
-    target.writeRecord("job", keysField(List.of(key)));
+    target.writeRecord(
+        "job", origin.field() + keysField(List.of(lifetime.limit(PrincipalSpec.Key.of(key)))));
     target.write(".key", key.text() + "\n");
+  }
+
+  @Command(
+      description =
+          "For a program that stores a password: write its login name and password to NAME.password, and the hash to NAME.yaml.")
+  void service(@Mixin Target target, @Mixin Origin origin, @Mixin Lifetime lifetime)
+      throws IOException {
+    target.check();
+    if (origin.field().isEmpty()) {
+      throw new IllegalArgumentException("a service needs --from, with its addresses");
+    }
+    var password = ServicePassword.generate(target.name(), new SecureRandom());
+    target.writeRecord(
+        "service",
+        origin.field() + keysField(List.of(lifetime.mustLimit(PrincipalSpec.Key.of(password)))));
+    target.write(".password", fileOf(password));
+    tellOtherSpellings(password);
+  }
+
+  @Command(
+      description = "Write a service's next password, and print the 'keys' field that has both.")
+  void password(
+      @Parameters(paramLabel = "OLD_FILE", description = "The password that the service has now.")
+          Path oldFile,
+      @Parameters(paramLabel = "NEW_FILE", description = "Where to write the new one.")
+          Path newFile,
+      @Mixin Lifetime lifetime)
+      throws IOException {
+    List<String> lines = Files.readString(oldFile).strip().lines().map(String::strip).toList();
+    ServicePassword old =
+        Optional.of(lines)
+            .filter(it -> it.size() == 2)
+            .flatMap(
+                it ->
+                    ServicePassword.parse(LoginName.parse(it.getFirst()).principal(), it.getLast()))
+            .orElseThrow(
+                () -> new IOException(oldFile + " does not hold a login name and a password"));
+    var next = ServicePassword.generate(Names.principal(old.service()), new SecureRandom());
+    String both =
+        keysField(
+            List.of(PrincipalSpec.Key.of(old), lifetime.mustLimit(PrincipalSpec.Key.of(next))));
+    create(newFile, fileOf(next));
+    tellOtherSpellings(next);
+    System.out.print(both.indent(4));
+  }
+
+  private static String fileOf(ServicePassword password) {
+    return password.loginName().text() + "\n" + password.secret().text() + "\n";
+  }
+
+  private static void tellOtherSpellings(ServicePassword password) {
+    for (Platform platform : Platform.FIRST_SIX) {
+      String spelt = password.loginName().textOn(platform);
+      if (!spelt.equals(password.loginName().text())) {
+        System.err.println("On " + platform + ", spell the login name " + spelt);
+      }
+    }
   }
 
   @Command(description = "Write another key for a job, and print the 'keys' field that has both.")
@@ -53,26 +122,70 @@ final class NewCommand {
       @Parameters(paramLabel = "OLD_FILE", description = "The key that the job has now.")
           Path oldFile,
       @Parameters(paramLabel = "NEW_FILE", description = "Where to write the new key.")
-          Path newFile)
+          Path newFile,
+      @Mixin Lifetime lifetime)
       throws IOException {
     JobKey old =
         JobKey.parse(Secrets.inFile(oldFile))
             .orElseThrow(() -> new IOException(oldFile + " holds no job key"));
     JobKey key = JobKey.generate(old.subject().principal(), new SecureRandom());
+    String both =
+        keysField(List.of(PrincipalSpec.Key.of(old), lifetime.limit(PrincipalSpec.Key.of(key))));
     create(newFile, key.text() + "\n");
-    System.out.print(keysField(List.of(old, key)).indent(4));
+    System.out.print(both.indent(4));
   }
 
-  private static String keysField(List<JobKey> keys) {
+  private static String keysField(List<PrincipalSpec.Key> keys) {
     return keys.stream()
-        .map(PrincipalSpec.Key::of)
-        .map(key -> "\n  - id: " + key.id() + "\n    hash: " + key.hash())
+        .map(
+            key ->
+                "\n  - id: "
+                    + key.id()
+                    + "\n    hash: "
+                    + key.hash()
+                    + (key.expires() == null ? "" : "\n    expires: '" + key.expires() + "'"))
         .collect(joining("", "keys:", ""));
   }
 
   private static void create(Path file, String text) throws IOException {
     Files.writeString(Files.createFile(file, SecretFile.OWNER_ONLY), text);
     System.err.println("Wrote " + file);
+  }
+
+  static final class Origin {
+    @Option(
+        names = "--from",
+        split = ",",
+        paramLabel = "PREFIX",
+        description = "The addresses or networks that it works from.")
+    private List<String> prefixes = new ArrayList<>();
+
+    /** With its line end, or empty. */
+    String field() {
+      prefixes.forEach(Prefix::parse);
+      return prefixes.isEmpty()
+          ? ""
+          : prefixes.stream().collect(joining("', '", "from_addresses: ['", "']\n"));
+    }
+  }
+
+  static final class Lifetime {
+    @Option(names = "--expires", paramLabel = "TIME", description = "How long it works, like 90d.")
+    private @Nullable String time;
+
+    PrincipalSpec.Key limit(PrincipalSpec.Key key) {
+      return time == null
+          ? key
+          : key.expiringAt(
+              Instant.now().plus(Settings.parseDuration(time)).truncatedTo(ChronoUnit.SECONDS));
+    }
+
+    PrincipalSpec.Key mustLimit(PrincipalSpec.Key password) {
+      if (time == null) {
+        throw new IllegalArgumentException("a service's password needs --expires, like 90d");
+      }
+      return limit(password);
+    }
   }
 
   static final class Target {
@@ -92,7 +205,8 @@ final class NewCommand {
     /** Fails before a password is asked for, or one file of two is written. */
     void check() throws IOException {
       quotedGroups();
-      for (Path file : List.of(dir.resolve(name() + ".key"), dir.resolve(name() + ".yaml"))) {
+      for (Path file :
+          Stream.of(".key", ".password", ".yaml").map(it -> dir.resolve(name() + it)).toList()) {
         if (Files.exists(file)) {
           throw new FileAlreadyExistsException(file.toString());
         }

@@ -50,6 +50,9 @@ final class PolicyCommand {
         description = "Where the user comes from.")
     private @Nullable String fromAddress;
 
+    @Option(names = "--emergency", description = "Judge for an emergency sign-in.")
+    private boolean emergency;
+
     @Mixin private final ClusterOptions cluster = new ClusterOptions();
     @Mixin private final Output output = new Output();
 
@@ -60,7 +63,13 @@ final class PolicyCommand {
         boolean plain = words.size() == 1 || words.stream().allMatch(it -> it.matches("[^ ]+"));
         var request =
             new ExplainRequest(
-                user, device, String.join(" ", words), plain ? null : words, at, fromAddress);
+                user,
+                device,
+                String.join(" ", words),
+                plain ? null : words,
+                at,
+                fromAddress,
+                emergency ? true : null);
         ExplainReply reply =
             Connection.await(connection.client().explain(connection.credential(), request));
         var lines = new ArrayList<>(verdict(reply));

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -22,6 +23,8 @@ import picocli.CommandLine.Option;
 /** {@code latchkey status}. */
 @Command(description = "Show every region and process.")
 final class StatusCommand implements Callable<Integer> {
+  private static final int EXPIRIES_SHOWN = 10;
+
   @Option(
       names = "--wait",
       paramLabel = "SECONDS",
@@ -132,7 +135,19 @@ final class StatusCommand implements Callable<Integer> {
     if (requireNonNullElse(cluster.shortSecrets(), 0) > 0) {
       text.append("Devices with a short secret: ").append(cluster.shortSecrets()).append(".\n");
     }
+    List<ClusterReply.Expiry> due = requireNonNullElse(cluster.expiring(), List.of());
+    due.stream().limit(EXPIRIES_SHOWN).forEach(it -> text.append(warningOf(it)));
+    if (due.size() > EXPIRIES_SHOWN) {
+      text.append(
+          "WARNING: %d keys and passwords are due in all. --json lists them.\n"
+              .formatted(due.size()));
+    }
     return text + majorityNote(cluster) + "Seen from " + cluster.seenFrom() + ".";
+  }
+
+  private static String warningOf(ClusterReply.Expiry expiry) {
+    String verb = expiry.at().isAfter(Instant.now()) ? "expires" : "has expired";
+    return "WARNING: %s %s at %s. Rotate it.\n".formatted(expiry.key(), verb, expiry.at());
   }
 
   private static List<String> notes(ClusterReply.Node node) {

@@ -1,5 +1,6 @@
 package latchkey.api;
 
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param canSave whether a revocation could be saved through that server. Absent before 0.3.0
  * @param unevenSettings a sentence for each lifetime or ceiling on which processes differ
  * @param shortSecrets how many devices have a secret below the least length, if that was asked
+ * @param expiring keys and passwords that expire within 21 days, for a caller that asks that too
+ *     and may read
  */
 public record ClusterReply(
     String seenFrom,
@@ -18,10 +21,33 @@ public record ClusterReply(
     @Nullable List<Shortage> auditShortages,
     @Nullable Boolean canSave,
     @Nullable List<String> unevenSettings,
-    @Nullable Integer shortSecrets) {
-  public ClusterReply withShortSecrets(int count) {
+    @Nullable Integer shortSecrets,
+    @Nullable List<Expiry> expiring) {
+  /** Without what is only counted on request. */
+  public ClusterReply(
+      String seenFrom,
+      List<Region> regions,
+      @Nullable LevelReply level,
+      @Nullable List<Shortage> auditShortages,
+      @Nullable Boolean canSave,
+      @Nullable List<String> unevenSettings,
+      @Nullable Integer shortSecrets) {
+    this(seenFrom, regions, level, auditShortages, canSave, unevenSettings, shortSecrets, null);
+  }
+
+  /** A job's key or a service's password, by its id. */
+  public record Expiry(String key, Instant at) {}
+
+  public ClusterReply withSecrets(int tooShort, List<Expiry> due) {
     return new ClusterReply(
-        seenFrom, regions, level, auditShortages, canSave, unevenSettings, count);
+        seenFrom,
+        regions,
+        level,
+        auditShortages,
+        canSave,
+        unevenSettings,
+        tooShort,
+        due.isEmpty() ? null : due);
   }
 
   /**

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param arguments the command again, as a program and its arguments, for a device that sends those
  * @param at the time to judge by, if not now
  * @param fromAddress where the user comes from. With none, every grant's addresses are taken to fit
+ * @param emergency to judge for an emergency sign-in
  */
 public record ExplainRequest(
     String user,
@@ -16,10 +17,11 @@ public record ExplainRequest(
     String command,
     @Nullable List<String> arguments,
     @Nullable String at,
-    @Nullable String fromAddress) {
+    @Nullable String fromAddress,
+    @Nullable Boolean emergency) {
   public ExplainRequest(
       String user, String device, String command, @Nullable List<String> arguments) {
-    this(user, device, command, arguments, null, null);
+    this(user, device, command, arguments, null, null, null);
   }
 
   public ExplainRequest(String user, String device, String command) {

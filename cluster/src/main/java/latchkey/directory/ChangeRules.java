@@ -131,7 +131,8 @@ public final class ChangeRules {
   }
 
   static boolean isUsableAdmin(Account account, View view) {
-    // A synced admin may leave at any time, and that must not hold up the sync.
+    // A synced admin may leave at any time, and that must not hold up the sync. A key that expires
+    // does not count either.
     if (!account.principal().admin() || account.principal().synced().isPresent()) {
       return false;
     }
@@ -141,6 +142,9 @@ public final class ChangeRules {
                 == null;
     return account.enrolment().isPresent()
         ? works.test(0)
-        : account.keys().stream().mapToLong(JobKey.Stored::serial).anyMatch(works);
+        : account.keys().stream()
+            .filter(it -> it.expiresAtMs() == 0)
+            .mapToLong(JobKey.Stored::serial)
+            .anyMatch(works);
   }
 }

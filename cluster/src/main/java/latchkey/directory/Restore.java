@@ -77,6 +77,7 @@ public record Restore(
     private static Known of(String name, Optional<Hashed> hashed) {
       Feature needed =
           switch (hashed.orElse(null)) {
+            case OfAccount it when !it.principal().fromAddresses().isEmpty() -> Feature.SERVICES;
             case OfAccount it when it.principal().usesEmergencyAccess() -> Feature.EMERGENCY_ACCESS;
             case OfGrant it when it.grant().emergency() -> Feature.EMERGENCY_ACCESS;
             case OfGrant it when it.role().hasVetoesOrIsVerbatim() -> Feature.DENY_ALWAYS;

@@ -38,7 +38,7 @@ import latchkey.runtime.Patience;
  * A job with an open shell, which an admin shuts out of its region with a local lock. It then tries
  * every server there until the run ends. It is none of the load's jobs, so no other mark hits it.
  */
-final class Intruder {
+final class Intruder implements Actor {
   private static final Duration GAP = Duration.ofMillis(100);
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final String COMMAND = "show version";
@@ -61,22 +61,15 @@ final class Intruder {
     name = "intruder-" + number;
     key = JobKey.generate(name, new SecureRandom());
     region = lab.regions().get(fault.region());
-    router =
-        lab.devices().stream()
-            .filter(
-                device -> device.region().equals(region.name()) && device.platform().equals("ios"))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new IllegalArgumentException(
-                        "lock_here needs an ios device in " + region.name()));
+    router = lab.firstDevice(region.name(), "ios");
     terminal = new Terminal(router, name, "tty0");
     transport = new HttpsTransport(Path.of(lab.ca()), 1);
     near = client(region.servers());
   }
 
-  /** Gets its account and its shell. Call it before the run. */
-  void moveIn() {
+  /** Gets its account and its shell. */
+  @Override
+  public void prepare() {
     var job = PrincipalSpec.job(name, List.of("operator"), List.of(PrincipalSpec.Key.of(key)));
     var change =
         ChangesRequest.upserting(
@@ -104,7 +97,8 @@ final class Intruder {
   }
 
   /** Returns once the run is over, and the lock has had time to be saved. */
-  ShutOut run(Clock clock, long endUs) throws InterruptedException {
+  @Override
+  public ShutOut run(Clock clock, long endUs) throws InterruptedException {
     try (transport) {
       return shutOut(clock, endUs);
     }

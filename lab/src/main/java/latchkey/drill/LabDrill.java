@@ -57,8 +57,7 @@ public record LabDrill(
       Files.createDirectory(folder);
       progress.accept(
           "Signing in, and writing " + workload.fleet().standingMarks() + " standing marks");
-      List<Intruder> intruders = intruders(lab.file());
-      List<NightShift> shifts = nightShifts(lab.file());
+      List<Actor> actors = actors(lab.file());
       var arguments = new ArrayList<>(partArguments);
       arguments.addAll(List.of("--cluster=" + LabFile.in(dir), "--source-addresses"));
       int parts = parts(lab.file());
@@ -70,13 +69,10 @@ public record LabDrill(
           "Running %s for %.0f s with seed %d"
               .formatted(workload.name(), workload.durationS(), workload.seed()));
       long endUs = Clock.micros(workload.durationS());
-      var shutOuts =
-          intruders.stream().map(it -> Background.start(() -> it.run(clock, endUs))).toList();
-      var nights = shifts.stream().map(it -> Background.start(() -> it.run(clock, endUs))).toList();
+      var acted = actors.stream().map(it -> Background.start(() -> it.run(clock, endUs))).toList();
       var observed = new ArrayList<>(observe(lab, load, clock, folder));
-      shutOuts.forEach(shutOut -> observed.add(shutOut.join()));
+      acted.forEach(entry -> observed.add(entry.join()));
 
-      nights.forEach(night -> observed.add(night.join()));
       History history = load.history();
       progress.accept("Searching the audit log");
       observed.add(AuditSearch.of(history, lab.file()));
@@ -90,26 +86,18 @@ public record LabDrill(
     }
   }
 
-  private List<Intruder> intruders(LabFile lab) throws IOException {
-    var intruders = new ArrayList<Intruder>();
+  private List<Actor> actors(LabFile lab) throws IOException {
+    var actors = new ArrayList<Actor>();
     for (Fault fault : workload.faults()) {
-      if (fault.action() == Fault.Action.LOCK_HERE) {
-        intruders.add(new Intruder(lab, fault, intruders.size()));
-        intruders.getLast().moveIn();
+      switch (fault.action()) {
+        case LOCK_HERE -> actors.add(new Intruder(lab, fault, actors.size()));
+        case ON_CALL -> actors.add(new NightShift(lab, fault, actors.size()));
+        case ROTATE_PASSWORD -> actors.add(new RotatingService(lab, fault, actors.size()));
+        default -> {}
       }
     }
-    return intruders;
-  }
-
-  private List<NightShift> nightShifts(LabFile lab) throws IOException {
-    var shifts = new ArrayList<NightShift>();
-    for (Fault fault : workload.faults()) {
-      if (fault.action() == Fault.Action.ON_CALL) {
-        shifts.add(new NightShift(lab, fault, shifts.size()));
-        shifts.getLast().getKeys();
-      }
-    }
-    return shifts;
+    actors.forEach(Actor::prepare);
+    return actors;
   }
 
   private int parts(LabFile lab) {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * the run ends. Past the ceiling they extend it, one some seconds after the other, and let it
  * lapse.
  */
-final class NightShift {
+final class NightShift implements Actor {
   private static final Duration GAP = Duration.ofMillis(200);
   private static final long BETWEEN_REQUESTS_US = 5 * Clock.SECOND;
 
@@ -75,8 +75,8 @@ final class NightShift {
     transport = new HttpsTransport(Path.of(lab.ca()), 1);
   }
 
-  /** Call it before the run. */
-  void getKeys() {
+  @Override
+  public void prepare() {
     Client client = clientOf(servers.getFirst());
     String admin = client.signIn(SignInRequest.withKey(lab.adminKey())).join().credential();
     ChangesRequest change = OnCallEngineer.adding(people);
@@ -86,7 +86,8 @@ final class NightShift {
         () -> "the engineers on call were not saved");
   }
 
-  Night run(Clock clock, long endUs) throws InterruptedException {
+  @Override
+  public Night run(Clock clock, long endUs) throws InterruptedException {
     try (transport) {
       clock.sleepUntil(Clock.micros(fault.atS()));
       for (int turn = 0; clock.nowUs() < endUs; turn++) {
@@ -193,11 +194,7 @@ final class NightShift {
   }
 
   private LabFile.Device routerIn(int region) {
-    String name = lab.regions().get(region).name();
-    return lab.devices().stream()
-        .filter(it -> it.region().equals(name) && it.platform().equals("ios"))
-        .findFirst()
-        .orElseThrow(() -> new IllegalArgumentException("on_call needs an ios device in " + name));
+    return lab.firstDevice(lab.regions().get(region).name(), "ios");
   }
 
   private Client clientOf(LabFile.Server server) {

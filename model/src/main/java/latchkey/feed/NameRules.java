@@ -39,6 +39,9 @@ public final class NameRules {
 
   /** The name under which only the tokens of this one's sign-in work on its device. */
   public LoginName signInName(Minted token) {
+    if (ServiceRules.isAPasswords(token.signIn(), view.estate())) {
+      return LoginName.ofPassword(token.signIn().principal(), token.signIn().keySerial());
+    }
     LoginName name =
         LoginName.ofSignIn(
             token.signIn(), token.device(), retirements.salt().on(signInNameIndex(token)));
@@ -65,6 +68,9 @@ public final class NameRules {
     String principal = token.signIn().principal();
     if (token.signIn().isForAnEmergency()) {
       return platform.takesOnlyItsOwnAccounts() ? new LoginName(principal, 0) : signInName(token);
+    }
+    if (ServiceRules.isAPasswords(token.signIn(), view.estate())) {
+      return signInName(token);
     }
     boolean hasAnUpstream = hasAnUpstream(token.device());
     if (platform.lineKind() != LineKind.SHARED && !hasAnUpstream) {

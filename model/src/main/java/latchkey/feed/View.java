@@ -183,7 +183,11 @@ public record View(
         index, level, estate, marks, staged, chain, more.with(growths), nextLost, retired);
   }
 
-  Step after(Delta delta, Drafts drafts) {
+  Step after(Delta sent, Drafts drafts) {
+    Delta delta =
+        sent instanceof Delta.Marked(List<Mark> written) && Feature.SERVICES.isOnAt(level)
+            ? new Delta.Marked(ServiceRules.withTheirPasswords(written, estate))
+            : sent;
     Step step = ofEstateAndMarks(delta, drafts);
     Growths next =
         switch (delta) {

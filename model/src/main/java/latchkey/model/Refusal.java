@@ -54,7 +54,14 @@ public enum Refusal {
   @Since(value = 7, standIn = "NO_ROLE")
   OTHER_REGION(
       403,
-      "An emergency sign-in works only in the region that gave it, for that region's devices.");
+      "An emergency sign-in works only in the region that gave it, for that region's devices."),
+
+  @Since(value = 7, standIn = "BAD_CREDENTIALS")
+  KEY_EXPIRED(401, "This key or password has expired. Ask an admin for a new one."),
+
+  @Since(value = 7, standIn = "BAD_CREDENTIALS")
+  WRONG_ADDRESS(
+      401, "This key or password does not work from this address. See its from_addresses.");
 
   private final int httpStatus;
   private final String message;

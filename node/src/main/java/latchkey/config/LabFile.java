@@ -55,6 +55,14 @@ public record LabFile(
     return JsonFiles.read(file, LabFile.class);
   }
 
+  public Device firstDevice(String region, String platform) {
+    return devices.stream()
+        .filter(it -> it.region().equals(region) && it.platform().equals(platform))
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalArgumentException(region + " has no " + platform + " device"));
+  }
+
   public Region region(String name) {
     return regions.stream()
         .filter(region -> region.name().equals(name))

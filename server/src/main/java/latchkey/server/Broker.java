@@ -57,6 +57,7 @@ import latchkey.server.lease.SelfReport;
 import latchkey.server.lease.ServerList;
 import latchkey.server.login.Logins;
 import latchkey.server.login.Mints;
+import latchkey.server.login.ServiceLogins;
 import latchkey.server.login.UserNames;
 import latchkey.server.signin.Bearers;
 import latchkey.server.signin.Hashing;
@@ -174,6 +175,10 @@ public final class Broker {
 
   public UserNames userNames() {
     return core.userNames;
+  }
+
+  public ServiceLogins serviceLogins() {
+    return new ServiceLogins(core, mints, logins);
   }
 
   public Logins logins() {

@@ -38,9 +38,9 @@ class EveryKindIT {
           entry("/v1/sign-ins", "simulation.CodesTest"),
           entry("/v1/sso/attempts", "simulation.SingleSignOnTest"),
           entry("/v1/sso/proofs", "simulation.SingleSignOnTest"),
-          entry("/v1/emergency/challenges", "interop.EmergencyIT"),
-          entry("/v1/emergency/sign-ins", "interop.EmergencyIT"),
-          entry("/v1/emergency/extensions", "interop.EmergencyIT"),
+          entry("/v1/emergency/challenges", "simulation.EmergencyTest"),
+          entry("/v1/emergency/sign-ins", "simulation.EmergencyTest"),
+          entry("/v1/emergency/extensions", "simulation.EmergencyTest"),
           entry("/v1/invitations", "simulation.EnrolmentTest"),
           entry("/v1/enrolments", "simulation.EnrolmentTest"),
           entry("/v1/tokens", "simulation.TokensTest"),
@@ -122,9 +122,24 @@ class EveryKindIT {
 
       for (String region : List.of("west", "east")) {
         Desk desk = Desk.at(transport, lab.file(), region);
-        List<KindCase> made = casesAt(desk);
+        List<KindCase> made = Kind.ofLevel6().stream().map(it -> new KindCase(it, desk)).toList();
         saveOnceWithARecord(made, desk);
         awaitEverywhere(made, transport, lab);
+        noNewerKindIsTaken(desk);
+      }
+    }
+  }
+
+  /** Each of these would lose a field on its way to a member of the older release. */
+  private static void noNewerKindIsTaken(Desk desk) {
+    for (Kind kind : Kind.all()) {
+      if (!Kind.ofLevel6().contains(kind)
+          && Kind.ofLevel6().stream()
+              .anyMatch(it -> kind.before().stream().allMatch(it.step()::equals))) {
+        var it = new KindCase(kind, desk);
+        assertThat(it.send(kind.step(), "id-" + it, System.nanoTime()).status())
+            .as("%s", it)
+            .isEqualTo(400);
       }
     }
   }

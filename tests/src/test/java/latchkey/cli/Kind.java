@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import latchkey.api.RecordKind;
+import latchkey.lab.SoftSshKey;
 import latchkey.model.policy.AdminRight;
 
 /**
@@ -59,6 +60,46 @@ record Kind(String name, String right, List<Step> before, Step step, List<Step> 
     all.add(undoable("join", "sync", List.of(), join, leave, joined));
     all.add(undoable("leave", "sync", List.of(join), leave, join, joined.reversed()));
 
+    Step withAKey =
+        change(
+            "'principals': [{'name': '$N', 'kind': 'engineer', 'admin_rights': ['extend'], 'emergency_keys': ['%s']}]"
+                .formatted(new SoftSshKey("a kind").line()));
+    Step withNone =
+        change("'principals': [{'name': '$N', 'kind': 'engineer', 'emergency_keys': []}]");
+    var hasAKey = new Sign("/v1/principals?name=$N", "ssh-ed25519", true);
+    all.add(undoable("l7-give-ssh-key", "", List.of(ENGINEER), withAKey, withNone, hasAKey));
+    all.add(
+        undoable("l7-take-ssh-key", "", List.of(withAKey), withNone, withAKey, hasAKey.reversed()));
+    Step forEmergencies =
+        change(
+            "'grants': [{'name': '$N', 'role': 'operator', 'principals': ['by-$N'], 'device_groups': ['*'], 'emergency': true}]");
+    all.add(
+        undoable(
+            "l7-narrow-grant",
+            "",
+            List.of(put(RecordKind.GRANT)),
+            forEmergencies,
+            put(RecordKind.GRANT),
+            new Sign("/v1/grants?name=$N", "'emergency':true", true)));
+    String service = "'principals': [{'name': '$N', 'kind': 'service', 'from_addresses': ['%s']}]";
+    Step here = change(service.formatted("192.0.2.0/24"));
+    Step narrower = change(service.formatted("192.0.2.7"));
+    all.add(
+        undoable(
+            "l7-add-service",
+            "",
+            List.of(),
+            here,
+            change("'remove': {'principals': ['$N']}"),
+            listed(RecordKind.PRINCIPAL)));
+    all.add(
+        undoable(
+            "l7-narrow-service",
+            "",
+            List.of(here),
+            narrower,
+            here,
+            new Sign("/v1/principals?name=$N", "192.0.2.7", true)));
     Step lock = mark("/v1/marks", "lock");
     all.add(new Kind("lock", "revoke", List.of(ENGINEER), lock.byTheJob(), List.of(), LOCKED));
     all.add(
@@ -98,6 +139,11 @@ record Kind(String name, String right, List<Step> before, Step step, List<Step> 
             "approve", "", List.of(offer, ask), approve, List.of(deny), requestIs("approved")));
     all.add(new Kind("deny", "revoke", List.of(offer, ask), deny, List.of(), requestIs("denied")));
     return all;
+  }
+
+  /** Those that release 0.6.0 has too. */
+  static List<Kind> ofLevel6() {
+    return all().stream().filter(it -> !it.name.startsWith("l7-")).toList();
   }
 
   /** Those that it has no use for, and that a job can have. */

@@ -81,6 +81,8 @@ class EmergencyIT {
       assertThat(asEngineer(1, "latchkey token east-ios-0")).contains("only in the region");
       assertThat(asEngineer(1, "latchkey lock --here job-0")).contains("only gets tokens");
       assertThat(admin("lock", "--here", LOCKED, "--region", "west")).contains("Locked in west");
+      assertThat(asEngineer(0, "latchkey status")).contains("west", "cut", "local locks: 1");
+      assertThat(asEngineer(0, "latchkey whoami")).contains("extend", "only in an emergency");
       assertThat(asEngineer(1, signIn(LOCKED))).contains("locked");
 
       twoPeopleExtendItPastTheCeiling(shell);
@@ -125,6 +127,8 @@ class EmergencyIT {
             .formatted(Files.readString(home.resolve("key.pub")).strip(), SOFT_KEY.line());
     admin("apply", Files.writeString(dir.resolve("on-call.yaml"), estate).toString());
     admin("status", "--wait", "60");
+    assertThat(admin("policy", "explain", "--emergency", ON_CALL, "west-ios-0", REPAIR))
+        .contains("night");
   }
 
   private SignatureRequest aSignatureWorksOnceAndOnlyAtItsServer() {

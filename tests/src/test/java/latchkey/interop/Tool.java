@@ -25,6 +25,7 @@ enum Tool {
   CISCO_IOS("ansible", "/usr/bin/python3", "-c", "import ansible_collections.cisco.ios"),
   PIP("python3-pip", "/usr/bin/python3", "-c", "import setuptools, wheel, pip"),
   NETMIKO("python3-netmiko", "/usr/bin/python3", "-c", "import netmiko"),
+  RANCID("rancid", "test", "-x", "/usr/bin/rancid"),
   CURL("curl", "curl", "--version"),
   JQ("jq", "jq", "--version"),
   PROMTOOL("prometheus", "promtool", "--version"),

@@ -3,6 +3,7 @@ package latchkey.store.logins;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.function.Consumer;
+import latchkey.feed.ServiceRules;
 import latchkey.feed.View;
 import latchkey.model.estate.Device;
 import latchkey.model.marks.Minted;
@@ -38,7 +39,8 @@ public record Offers(EntryTable table, View view) {
       return new LoginName(principal, 0);
     }
     LoginName name = view.names().offered(token, platform);
-    if (token.signIn().isForAnEmergency()) {
+    if (token.signIn().isForAnEmergency()
+        || ServiceRules.isAPasswords(token.signIn(), view.estate())) {
       return name;
     }
     if (name.isOfASignIn()

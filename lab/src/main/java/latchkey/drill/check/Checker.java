@@ -10,6 +10,7 @@ import latchkey.drill.history.FaultSpan;
 import latchkey.drill.history.History;
 import latchkey.drill.history.Lateness;
 import latchkey.drill.history.Night;
+import latchkey.drill.history.Rotation;
 import latchkey.drill.history.Search;
 import latchkey.drill.history.Session;
 import latchkey.drill.history.ShutOut;
@@ -34,6 +35,7 @@ public final class Checker {
   private final List<Search> searches = new ArrayList<>();
   private final List<ShutOut> shutOuts = new ArrayList<>();
   private final List<Night> nights = new ArrayList<>();
+  private final List<Rotation> rotations = new ArrayList<>();
   private final Marks marks = new Marks();
   private long sessions;
 
@@ -60,6 +62,7 @@ public final class Checker {
       case Search search -> searches.add(search);
       case ShutOut shutOut -> shutOuts.add(shutOut);
       case Night night -> nights.add(night);
+      case Rotation rotation -> rotations.add(rotation);
       case Change change -> {
         changes.add(change);
         marks.learn(change);
@@ -117,6 +120,7 @@ public final class Checker {
     changeCheck.check(changes);
     shutOuts.forEach(new ShutOutCheck(cluster, findings)::check);
     nights.forEach(night -> new NightCheck(cluster, findings, night).check());
+    rotations.forEach(new RotationCheck(cluster, findings)::check);
     changeCheck.checkOrder(marks.changes());
     for (var audit : audits) {
       signIns.forEach(audit::check);

@@ -54,6 +54,7 @@ record Damage(Run run, List<FaultSpan> faults) {
           DRAIN_LOST,
           OVERLOAD,
           ON_CALL,
+          ROTATE_PASSWORD,
           LOCK_HERE ->
           false;
     };

@@ -135,7 +135,7 @@ public final class Faults {
       case GROW -> grow(fault);
       case IMPORT -> importDevices(fault);
       case DRAIN, DRAIN_LOST -> new Maintenance(lab, clock, fault, spans::add).run();
-      case MARK_FLOOD, LOCK_HERE, ON_CALL -> {}
+      case MARK_FLOOD, LOCK_HERE, ON_CALL, ROTATE_PASSWORD -> {}
       case POWER_LOSS -> hit(fault, targets.takeAll(targets.inRegion(fault.region())), random);
       case OVERLOAD -> throw new IllegalArgumentException("a lab cannot cause " + fault.action());
     }

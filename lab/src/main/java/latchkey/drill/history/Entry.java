@@ -8,4 +8,4 @@ package latchkey.drill.history;
  * commands are positions in the lists of {@link Run}.
  */
 public sealed interface Entry
-    permits Session, SignIn, Change, FaultSpan, Usage, Lateness, Search, ShutOut, Night {}
+    permits Session, SignIn, Change, FaultSpan, Usage, Lateness, Search, ShutOut, Night, Rotation {}

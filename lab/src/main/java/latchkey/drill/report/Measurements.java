@@ -22,6 +22,7 @@ import latchkey.drill.history.FaultSpan;
 import latchkey.drill.history.History;
 import latchkey.drill.history.Lateness;
 import latchkey.drill.history.Night;
+import latchkey.drill.history.Rotation;
 import latchkey.drill.history.Run;
 import latchkey.drill.history.Search;
 import latchkey.drill.history.Session;
@@ -84,7 +85,7 @@ final class Measurements {
       case FaultSpan fault -> faults.add(fault);
       case Usage used -> usage.add(used);
       case Lateness late -> lateness.add(late);
-      case Search _, ShutOut _, Night _ -> {}
+      case Search _, ShutOut _, Night _, Rotation _ -> {}
     }
   }
 

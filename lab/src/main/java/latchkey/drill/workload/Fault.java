@@ -70,7 +70,10 @@ public record Fault(
      * Two engineers of the drill's own use emergency access in the region. That excuses nothing.
      */
     @Since(7)
-    ON_CALL;
+    ON_CALL,
+    /** A service of the drill's own has its password rotated and revoked. That excuses nothing. */
+    @Since(7)
+    ROTATE_PASSWORD;
 
     public boolean isADrain() {
       return this == DRAIN || this == DRAIN_LOST;

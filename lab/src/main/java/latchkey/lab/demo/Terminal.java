@@ -35,8 +35,12 @@ public final class Terminal {
   private final int loginSessionId = RANDOM.nextInt();
 
   public Terminal(LabFile.Device device, String user, String port) {
+    this(device, user, port, "192.0.2.10");
+  }
+
+  public Terminal(LabFile.Device device, String user, String port, String remoteAddress) {
     this.device = device;
-    caller = new Caller(user, port, "192.0.2.10");
+    caller = new Caller(user, port, remoteAddress);
     key = device.secret().getBytes(StandardCharsets.UTF_8);
   }
 

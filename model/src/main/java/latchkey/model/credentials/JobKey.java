@@ -9,15 +9,39 @@ import latchkey.model.Digest;
 import latchkey.model.Refused;
 import latchkey.model.marks.Subject;
 import latchkey.wire.Bytes;
+import latchkey.wire.Since;
 
 /** A job's key, written {@code lk_SERIAL_SECRET_PRINCIPAL}. Only its hash is stored. */
 public final class JobKey {
-  /** What the directory keeps: the serial number in the key's id, and the key's SHA-256. */
-  public record Stored(long serial, Bytes hash) {
+  /**
+   * What the directory keeps, of a {@link ServicePassword} too: the serial number in the key's id,
+   * and the key's SHA-256.
+   *
+   * @param expiresAtMs 0 for never. It cannot change, so no sign-in outlasts it
+   */
+  public record Stored(long serial, Bytes hash, @Since(7) long expiresAtMs) {
     public Stored {
       if (serial == 0 || hash.array().length != 32) {
         throw Refused.invalid("A key needs a serial number other than 0 and a SHA-256 hash.");
       }
+    }
+
+    public Stored(long serial, Bytes hash) {
+      this(serial, hash, 0);
+    }
+
+    /** Whatever their expiries. */
+    public boolean isTheSameAs(Stored other) {
+      return serial == other.serial && hash.equals(other.hash);
+    }
+
+    public Stored expiringAt(long timeMs) {
+      return new Stored(serial, hash, timeMs);
+    }
+
+    /** This time, or the expiry if that is sooner. */
+    public long limit(long timeMs) {
+      return expiresAtMs == 0 ? timeMs : Math.min(timeMs, expiresAtMs);
     }
   }
 

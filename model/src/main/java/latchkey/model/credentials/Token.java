@@ -13,7 +13,7 @@ import latchkey.model.layout.Layout;
 /**
  * The 25 characters that are typed as a password: a letter for the region, one character for the
  * shard, twenty random ones (100 bits) and three of checksum. Case does not matter. An emergency's
- * token has other letters for the regions.
+ * token has other letters for the regions, and a {@link ServicePassword} one of its own.
  */
 public final class Token {
   public static final int LENGTH = 25;
@@ -27,6 +27,8 @@ public final class Token {
   /** What an emergency adds to the first letter. */
   private static final int EMERGENCY = 4;
 
+  private static final int SERVICE = 8;
+
   private final String text;
 
   private Token(String text) {
@@ -38,16 +40,24 @@ public final class Token {
   }
 
   public static Token generate(Layout.Shard shard, boolean emergency, RandomGenerator random) {
+    return generate(shard.region() | (emergency ? EMERGENCY : 0), shard.number(), random);
+  }
+
+  static Token forAService(RandomGenerator random) {
+    return generate(SERVICE, 0, random);
+  }
+
+  private static Token generate(int first, int second, RandomGenerator random) {
     var bytes = new byte[BODY_LENGTH];
     random.nextBytes(bytes);
-    bytes[0] = (byte) (shard.region() | (emergency ? EMERGENCY : 0));
-    bytes[1] = (byte) shard.number();
+    bytes[0] = (byte) first;
+    bytes[1] = (byte) second;
     var body = new StringBuilder(LENGTH);
     for (byte value : bytes) {
       body.append(ALPHABET.charAt(value & 31));
     }
     String text = withChecksum(body.toString());
-    return isHexadecimal(text) ? generate(shard, emergency, random) : new Token(text);
+    return isHexadecimal(text) ? generate(first, second, random) : new Token(text);
   }
 
   /**
@@ -70,7 +80,7 @@ public final class Token {
     String text = Names.fold(typed);
     boolean valid =
         text.chars().allMatch(c -> ALPHABET.indexOf(c) >= 0)
-            && regionIn(text) < Layout.REGIONS
+            && (regionIn(text) < Layout.REGIONS || text.charAt(0) == ALPHABET.charAt(SERVICE))
             && text.equals(withChecksum(text.substring(0, BODY_LENGTH)));
     return valid ? Optional.of(new Token(text)) : Optional.empty();
   }
@@ -88,6 +98,11 @@ public final class Token {
   /** So a server knows it before any shard has answered. The hash covers it. */
   public boolean isForAnEmergency() {
     return (ALPHABET.indexOf(text.charAt(0)) & EMERGENCY) != 0;
+  }
+
+  /** Then it is no token, and no shard has it. */
+  public boolean isAServices() {
+    return text.charAt(0) == ALPHABET.charAt(SERVICE);
   }
 
   private static int regionIn(String text) {

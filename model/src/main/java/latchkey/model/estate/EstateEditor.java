@@ -383,7 +383,11 @@ public final class EstateEditor {
   }
 
   private void rekey(String name, List<JobKey.Stored> keys) {
-    Account old = account(name, Principal.Kind.JOB, "keys");
+    Account service = accounts.get(name);
+    Account old =
+        service != null && service.isAService()
+            ? service
+            : account(name, Principal.Kind.JOB, "keys");
     for (JobKey.Stored key : old.keys()) {
       if (!keys.contains(key)) {
         ended.add(Subject.key(name, key.serial()));

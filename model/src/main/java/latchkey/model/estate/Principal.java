@@ -3,14 +3,18 @@ package latchkey.model.estate;
 import java.util.List;
 import java.util.Optional;
 import latchkey.model.Names;
+import latchkey.model.Prefix;
 import latchkey.model.Refused;
 import latchkey.model.credentials.SshKey;
 import latchkey.model.credentials.SsoIdentity;
 import latchkey.model.policy.AdminRight;
+import latchkey.model.policy.Conditions;
+import latchkey.model.policy.Occasion;
 import latchkey.wire.Since;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An engineer or an automation job.
+ * An engineer, an automation job, or a service that stores a password.
  *
  * @param admin it may make every request
  * @param adminRights the parts of an admin's work that it may do though it is none
@@ -19,6 +23,7 @@ import latchkey.wire.Since;
  * @param sso who may sign in as this engineer through the company's provider
  * @param aliases other names that an upstream takes for the same person
  * @param emergencyKeys with which this engineer may sign in to a region that is cut off
+ * @param fromAddresses where a job's keys or a service's passwords work from. Anywhere, if empty
  */
 public record Principal(
     String name,
@@ -31,7 +36,8 @@ public record Principal(
     @Since(5) Optional<SsoIdentity> sso,
     @Since(5) Optional<Synced> synced,
     @Since(7) List<String> aliases,
-    @Since(7) List<SshKey> emergencyKeys) {
+    @Since(7) List<SshKey> emergencyKeys,
+    @Since(7) List<Prefix> fromAddresses) {
   private static final int MAX_EMERGENCY_KEYS = 8;
   private static final int MAX_ALIASES = 16;
   private static final int MAX_SYNC_GROUPS = 1000;
@@ -39,7 +45,10 @@ public record Principal(
   /** Engineers sign in with a password and a code or by single sign-on, and jobs with a key. */
   public enum Kind {
     ENGINEER,
-    JOB
+    JOB,
+    /** It never signs in. Its keys are passwords that it types at devices. */
+    @Since(7)
+    SERVICE
   }
 
   public Principal {
@@ -59,7 +68,7 @@ public record Principal(
     if (adminRights.contains(AdminRight.SYNC) ? kind != Kind.JOB : !syncGroups.isEmpty()) {
       throw Refused.invalid("'sync_groups' goes with the admin right sync, which is for a job.");
     }
-    if (kind == Kind.JOB && (sso.isPresent() || synced.isPresent())) {
+    if (kind != Kind.ENGINEER && (sso.isPresent() || synced.isPresent())) {
       throw Refused.invalid("Only an engineer has 'sso' or 'synced'.");
     }
     aliases = List.copyOf(aliases.stream().map(Names::principal).distinct().sorted().toList());
@@ -73,6 +82,13 @@ public record Principal(
     if (kind != Kind.ENGINEER
         && (!emergencyKeys.isEmpty() || adminRights.contains(AdminRight.EXTEND))) {
       throw Refused.invalid("Only an engineer has 'emergency_keys' or the admin right extend.");
+    }
+    fromAddresses = new Conditions(fromAddresses, 0, 0).fromAddresses();
+    if (kind == Kind.ENGINEER && !fromAddresses.isEmpty()) {
+      throw Refused.invalid("An engineer's 'from_addresses' go in a grant.");
+    }
+    if (kind == Kind.SERVICE && (fromAddresses.isEmpty() || admin || !adminRights.isEmpty())) {
+      throw Refused.invalid("A service needs 'from_addresses', and can have no admin rights.");
     }
     boolean invites = adminRights.contains(AdminRight.INVITE);
     if (!invites && !inviteGroups.isEmpty()) {
@@ -108,6 +124,7 @@ public record Principal(
         sso,
         synced,
         List.of(),
+        List.of(),
         List.of());
   }
 
@@ -129,6 +146,22 @@ public record Principal(
         List.of(),
         Optional.empty(),
         Optional.empty());
+  }
+
+  public static Principal service(String name, List<String> groups, List<Prefix> from) {
+    return new Principal(
+        name,
+        Kind.SERVICE,
+        groups,
+        false,
+        List.of(),
+        List.of(),
+        List.of(),
+        Optional.empty(),
+        Optional.empty(),
+        List.of(),
+        List.of(),
+        from);
   }
 
   /** An admin, or one with no admin right at all. */
@@ -154,7 +187,8 @@ public record Principal(
         newSso,
         newSynced,
         aliases,
-        emergencyKeys);
+        emergencyKeys,
+        fromAddresses);
   }
 
   public Principal withAliases(List<String> others) {
@@ -169,7 +203,8 @@ public record Principal(
         sso,
         synced,
         others,
-        emergencyKeys);
+        emergencyKeys,
+        fromAddresses);
   }
 
   public Principal withEmergencyKeys(List<SshKey> keys) {
@@ -184,7 +219,13 @@ public record Principal(
         sso,
         synced,
         aliases,
-        keys);
+        keys,
+        fromAddresses);
+  }
+
+  /** Whether its keys or passwords work from this address, as a device or a socket gives it. */
+  public boolean mayComeFrom(@Nullable String address) {
+    return new Conditions(fromAddresses, 0, 0).holdOn(new Occasion(0, address));
   }
 
   public boolean hasEmergencyKey(SshKey key) {

@@ -54,6 +54,11 @@ public record LoginName(String principal, long number) {
     return new LoginName(signIn.principal(), Tags.ofSignIn(Digest.of(hashed).high()));
   }
 
+  /** The name of a service's password, on every device and for as long as that lasts. */
+  public static LoginName ofPassword(String service, long serial) {
+    return new LoginName(service, Tags.ofSignIn(Digest.of("password " + serial).high()));
+  }
+
   /** The name that all of the principal's sign-ins share after a retirement at this index. */
   public static LoginName standing(String principal, long index) {
     return new LoginName(principal, Tags.standing(Digest.of(principal + " " + index).high()));

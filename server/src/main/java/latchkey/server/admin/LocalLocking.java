@@ -35,6 +35,7 @@ import latchkey.server.signin.SignIns;
 import latchkey.store.StoreClient;
 import latchkey.store.locks.LockList;
 import latchkey.store.locks.TakenLocks;
+import org.jspecify.annotations.Nullable;
 
 /** Takes local locks in this region, and lists those of every region. Any thread may call it. */
 public final class LocalLocking {
@@ -83,7 +84,7 @@ public final class LocalLocking {
 
   /** Whether a large request is worth reading. Throws {@link Refused} for a stranger. */
   public boolean mayLock(String credential) {
-    return mayLock(authorOf(credential));
+    return mayLock(authorOf(credential, null));
   }
 
   private boolean mayLock(SignIn by) {
@@ -92,9 +93,9 @@ public final class LocalLocking {
   }
 
   /** Who asks, by a sign-in or by a job's key, since no key signs in past the ceiling. */
-  private SignIn authorOf(String credential) {
+  private SignIn authorOf(String credential, @Nullable String source) {
     Optional<JobKey> key = JobKey.parse(credential);
-    return key.isPresent() ? signIns.trade(key) : bearers.signInOf(credential);
+    return key.isPresent() ? signIns.trade(key, source) : bearers.signInOf(credential);
   }
 
   /**
@@ -122,7 +123,7 @@ public final class LocalLocking {
   }
 
   /** For whoever may mark or read. Past the ceiling too, where it takes a job's key. */
-  public CompletableFuture<Listing> list(String credential) {
+  public CompletableFuture<Listing> list(String credential, String source) {
     return core.loop
         .call(() -> core.lease.await(Core.HOLD_MS))
         .thenCompose(
@@ -130,7 +131,7 @@ public final class LocalLocking {
               if (standing == Standing.UNSURE) {
                 throw new Refused(standing.refusal());
               }
-              SignIn by = authorOf(credential);
+              SignIn by = authorOf(credential, source);
               Refusal refusal = core.againstUse(by);
               if (refusal != null) {
                 throw new Refused(refusal);
@@ -188,7 +189,7 @@ public final class LocalLocking {
   private SignIn admit(
       String credential, Standing standing, String requestId, List<Target> targets, String source) {
     try {
-      return authorOf(credential);
+      return authorOf(credential, source);
     } catch (Refused refused) {
       Refused told = standing == Standing.UNSURE ? new Refused(Refusal.NO_LEASE) : refused;
       core.auditRefusal(told.refusal(), "lock_here", fields("", requestId, targets, source));

@@ -47,6 +47,7 @@ record ConsoleLookUps(Broker broker) {
     String text = Specs.required(Bodies.read(call.body(), TokenQuestion.class).token(), "token");
     Token token =
         Token.parse(text)
+            .filter(it -> !it.isAServices())
             .filter(it -> broker.layout().has(it.shard()))
             .orElseThrow(() -> Refused.invalid("That is no token of this cluster's."));
     return broker

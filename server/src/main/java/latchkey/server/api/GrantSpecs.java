@@ -117,7 +117,7 @@ final class GrantSpecs {
   }
 
   /** A list that a template has left empty must not pass for no limit at all. */
-  private static List<String> narrowing(@Nullable List<String> given, String field) {
+  static List<String> narrowing(@Nullable List<String> given, String field) {
     if (given != null && given.isEmpty()) {
       throw Refused.invalid("'" + field + "' is empty. Fill it in, or leave it out.");
     }

@@ -108,7 +108,10 @@ record MarkCalls(Broker broker, Executor worker) {
   }
 
   CompletableFuture<Reply> localLocks(Call call) {
-    return broker.localLocking().list(call.bearer()).thenApplyAsync(this::reply, worker);
+    return broker
+        .localLocking()
+        .list(call.bearer(), call.source())
+        .thenApplyAsync(this::reply, worker);
   }
 
   private Reply reply(LocalLocking.Listing listing) {

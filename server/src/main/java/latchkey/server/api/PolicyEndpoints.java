@@ -43,7 +43,7 @@ record PolicyEndpoints(Broker broker) {
             known,
             user,
             Specs.knownDevice(view, request.device()),
-            new Occasion(timeMs, request.fromAddress()));
+            new Occasion(timeMs, request.fromAddress(), Boolean.TRUE.equals(request.emergency())));
     return Bodies.reply(
         explanation.of(
             Specs.required(request.command(), "command"),

@@ -295,6 +295,13 @@ final class ReadEndpoints implements AutoCloseable {
         .thenCompose(reader -> inTurn(reader, () -> whoami(reader)));
   }
 
+  private static List<AdminRight> rightsOf(SignIn by, Principal self) {
+    if (!by.isForAnEmergency()) {
+      return self.adminRights();
+    }
+    return Need.EXTEND.isMetBy(self) ? List.of(AdminRight.EXTEND) : List.of();
+  }
+
   private static Reply whoami(Reader reader) {
     SignIn by = reader.by();
     Principal self = Specs.knownPrincipal(reader.view(), by.principal());
@@ -305,8 +312,8 @@ final class ReadEndpoints implements AutoCloseable {
             self.name(),
             Names.fold(self.kind().name()),
             self.groups(),
-            self.admin(),
-            self.adminRights().stream().map(AdminRight::word).toList(),
+            self.admin() && !by.isForAnEmergency(),
+            rightsOf(by, self).stream().map(AdminRight::word).toList(),
             self.inviteGroups(),
             by.subject().id(),
             by.keyId(),

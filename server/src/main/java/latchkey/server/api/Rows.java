@@ -303,7 +303,9 @@ final class Rows {
         .max()
         .ifPresent(privilege -> row.put("privilege", privilege));
     row.put("roles", roles);
-    row.put("grants", grants.stream().map(Grant::name).toList());
+    row.put(
+        "grants",
+        grants.stream().map(it -> it.name() + (it.emergency() ? " (emergency)" : "")).toList());
     if (grants.size() < covering.size()) {
       row.put(
           "requestable",
@@ -321,7 +323,7 @@ final class Rows {
     var status = new LinkedHashMap<String, Object>();
     status.put("locked", enforced.locks(Subject.principal(nameOf(account))));
     status.put("enrolled", isEnrolled(account));
-    if (account.principal().kind() == Principal.Kind.JOB) {
+    if (account.principal().kind() != Principal.Kind.ENGINEER) {
       status.put(
           "keys",
           account.keys().stream()

@@ -84,6 +84,11 @@ record Shape<T>(RecordKind kind, List<Field<T>> fields) {
                   account ->
                       account.principal().emergencyKeys().stream().map(SshKey::line).toList(),
                   true),
+              new Shown<>(
+                  "from_addresses",
+                  account ->
+                      account.principal().fromAddresses().stream().map(Prefix::toString).toList(),
+                  true),
               new Shown<>("sso", IdentitySpecs::ssoOf, true),
               new Shown<>("synced", IdentitySpecs::syncedOf, true),
               new Secret<>(

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,8 +24,6 @@ import latchkey.model.Names;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
-import latchkey.model.credentials.Emergency;
-import latchkey.model.credentials.JobKey;
 import latchkey.model.credentials.Keyring;
 import latchkey.model.credentials.Totp;
 import latchkey.model.estate.Account;
@@ -174,6 +171,7 @@ final class Specs {
         Optional.ofNullable(estate.accounts().get(Names.fold(required(spec.name(), "name"))))
             .map(Account::principal)
             .filter(it -> it.kind() == choice(Principal.Kind.values(), spec.kind()));
+    var keys = new KeySpecs(estate, level);
     var principal =
         new Principal(
             required(spec.name(), "name"),
@@ -188,7 +186,8 @@ final class Specs {
             IdentitySpecs.sso(spec.sso(), stored),
             IdentitySpecs.synced(spec.synced(), stored),
             IdentitySpecs.aliases(spec.aliases(), stored, level),
-            IdentitySpecs.emergencyKeys(spec.emergencyKeys(), stored));
+            IdentitySpecs.emergencyKeys(spec.emergencyKeys(), stored),
+            keys.fromAddresses(spec));
     if (principal.usesEmergencyAccess()) {
       IdentitySpecs.requireEmergencyAccess(level);
     }
@@ -199,7 +198,7 @@ final class Specs {
       throw Refused.invalid("'admin_rights' needs feature level 3. Run: latchkey upgrade");
     }
     boolean enrols = spec.passwordHash() != null || spec.totpSecret() != null;
-    if (principal.kind() == Principal.Kind.JOB ? enrols : spec.keys() != null) {
+    if (principal.kind() != Principal.Kind.ENGINEER ? enrols : spec.keys() != null) {
       throw Refused.invalid(
           "An engineer has a password_hash and a totp_secret, and a job has keys.");
     }
@@ -211,9 +210,8 @@ final class Specs {
       edits.add(new Edit.PutEnrolment(principal.name(), enrolment));
     }
     if (spec.keys() != null) {
-      List<JobKey.Stored> keys =
-          listed(spec.keys(), "keys").stream().map(key -> key(principal.name(), key)).toList();
-      edits.add(new Edit.PutKeys(principal.name(), keys));
+      edits.add(
+          new Edit.PutKeys(principal.name(), keys.keysOf(principal, listed(spec.keys(), "keys"))));
     }
     return edits;
   }
@@ -224,21 +222,6 @@ final class Specs {
 
   CodeSecrets codeSecrets(Estate estate, Census.Taker censuses) {
     return censuses.codeSecretsOf(estate, keyring);
-  }
-
-  private static JobKey.Stored key(String job, PrincipalSpec.Key spec) {
-    Subject key = Subject.parse(Subject.Kind.KEY, required(spec.id(), "id"));
-    if (!key.principal().equals(job)) {
-      throw Refused.invalid("The id " + key.id() + " is that of another job's key.");
-    }
-    if (Emergency.in(key.serial()) != null) {
-      throw Refused.invalid(
-          "The id " + key.id() + " is reserved. Make a key with: latchkey new job");
-    }
-    if (!required(spec.hash(), "hash").matches("\\p{XDigit}{64}")) {
-      throw Refused.invalid("A key's hash is its SHA-256, as 64 hexadecimal digits.");
-    }
-    return new JobKey.Stored(key.serial(), new Bytes(HexFormat.of().parseHex(spec.hash())));
   }
 
   /** The last two are as {@link DeviceSecrets#of} takes them. */

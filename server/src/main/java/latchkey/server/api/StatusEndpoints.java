@@ -13,6 +13,8 @@ import latchkey.audit.Holding;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Standing;
+import latchkey.model.credentials.SignIn;
+import latchkey.model.policy.Need;
 import latchkey.runtime.Series;
 import latchkey.server.Broker;
 import latchkey.server.admin.Survey;
@@ -79,14 +81,24 @@ record StatusEndpoints(
   private CompletableFuture<ClusterReply> cluster(Call call, ShortSecrets shortSecrets) {
     return call.query().getOrDefault("count", List.of()).contains("short_secrets")
         ? cluster(call)
-            .thenApplyAsync(it -> it.withShortSecrets(shortSecrets.in(broker.view().estate())))
+            .thenApplyAsync(
+                it -> it.withSecrets(shortSecrets.in(broker.view().estate()), expiringFor(call)))
         : cluster(call);
+  }
+
+  /** Call it once the caller has been judged. */
+  private List<ClusterReply.Expiry> expiringFor(Call call) {
+    return SignIn.verify(call.bearer(), broker.keyring())
+            .filter(by -> broker.knowledge().authorityOf(by).meets(Need.READ))
+            .isPresent()
+        ? ExpiringKeys.in(broker.view(), broker.timeMs())
+        : List.of();
   }
 
   private CompletableFuture<ClusterReply> cluster(Call call) {
     return broker
         .bearers()
-        .judge(call.bearer())
+        .judgeEitherKind(call.bearer())
         .thenCompose(_ -> broker.survey().thenCombineAsync(auditSearch.holders(), this::picture));
   }
 

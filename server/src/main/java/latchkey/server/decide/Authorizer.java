@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import latchkey.feed.Knowledge;
+import latchkey.feed.ServiceRules;
 import latchkey.feed.View;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -440,7 +441,8 @@ public final class Authorizer {
   /** A device that looks users up may keep an account for each name that it is told of. */
   private boolean hasACurrentName(Line line) {
     Knowledge known = core.knowledge();
-    return known.view().names().isStanding(line.loginName(), line.device())
+    return (known.view().names().isStanding(line.loginName(), line.device())
+            || ServiceRules.hasAPasswordsName(line, known.forLogins()))
         && !known.unbuilt().doubtsLogins(line.user(), line.device(), known.view());
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
+import latchkey.model.credentials.Token;
 import latchkey.model.estate.Device;
 import latchkey.model.estate.Estate;
 import latchkey.model.names.Abbreviations;
@@ -107,11 +108,17 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
     }
     CompletableFuture<Redemption> login =
         metrics.login.time(
-            () ->
-                redemptions.ask(
-                    () -> broker.logins().redeem(asker, password, protocolId, offered)));
+            () -> redemptions.ask(() -> logIn(asker, password, protocolId, offered)));
     symptoms.time(device.name(), asker.protocol(), login);
     return login;
+  }
+
+  private CompletableFuture<Redemption> logIn(
+      Asker asker, String password, byte[] protocolId, Logins.Offer offered) {
+    return Token.parse(password)
+        .filter(Token::isAServices)
+        .map(it -> broker.serviceLogins().logIn(asker, it, protocolId, offered))
+        .orElseGet(() -> broker.logins().redeem(asker, password, protocolId, offered));
   }
 
   private CompletableFuture<Void> recordAndReport(Asker asker, Activity activity) {

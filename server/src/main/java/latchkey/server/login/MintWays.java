@@ -33,6 +33,9 @@ public final class MintWays {
 
   private static final long LONG_AGO_MS = Long.MIN_VALUE / 2;
 
+  /** For a caller that is on no API thread, and so has no shortcut. */
+  static final Executor ANY_THREAD = Runnable::run;
+
   private record Key(Executor thread, Layout.Shard shard) {}
 
   private final Core core;
@@ -69,6 +72,7 @@ public final class MintWays {
   private @Nullable Shortcut shortcutTo(Layout.Shard home, Executor thread) {
     Function<Executor, Surroundings> surroundingsOn = onThread;
     if (surroundingsOn == null
+        || thread.equals(ANY_THREAD)
         || home.region() != core.around.layout().indexOf(core.around.self().region())) {
       return null;
     }

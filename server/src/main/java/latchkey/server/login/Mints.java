@@ -69,7 +69,7 @@ public final class Mints {
   }
 
   public CompletableFuture<MintedToken> mint(String credential, String device, String source) {
-    return mint(credential, device, false, source, Runnable::run);
+    return mint(credential, device, false, source, MintWays.ANY_THREAD);
   }
 
   /**

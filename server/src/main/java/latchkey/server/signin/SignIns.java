@@ -30,6 +30,7 @@ import latchkey.server.Core;
 import latchkey.server.Stake;
 import latchkey.server.admin.LastAdmin;
 import latchkey.wire.Feature;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a password and a code, or a job's key, into a sign-in (P3, P4). Any thread may call it. */
 public final class SignIns {
@@ -89,7 +90,7 @@ public final class SignIns {
         core.loop
             .call(() -> core.lease.requireAtAnyLevel(Core.HOLD_MS))
             .thenCompose(_ -> core.foresight.outwaitDoubts(job, "", deadlineMs))
-            .thenApply(_ -> trade(parsed, place))
+            .thenApply(_ -> trade(parsed, place, source))
             .thenCompose(signIn -> lastAdmin.checkClear(signIn.principal()).thenApply(_ -> signIn)),
         "key",
         parsed.map(known -> known.subject().id()).orElse(""),
@@ -136,11 +137,12 @@ public final class SignIns {
     };
   }
 
-  public SignIn trade(Optional<JobKey> parsed) {
-    return trade(parsed, "");
+  /** With no source, any address will do. */
+  public SignIn trade(Optional<JobKey> parsed, @Nullable String source) {
+    return trade(parsed, "", source);
   }
 
-  private SignIn trade(Optional<JobKey> parsed, String place) {
+  private SignIn trade(Optional<JobKey> parsed, String place, @Nullable String source) {
     JobKey key = parsed.orElseThrow(() -> new Refused(Refusal.BAD_CREDENTIALS));
     Knowledge known = core.knowledge();
     View view = known.view();
@@ -149,10 +151,14 @@ public final class SignIns {
       throw new Refused(Refusal.NO_LEASE);
     }
     Account account = view.estate().accounts().get(key.subject().principal());
-    if (account == null || !account.keys().contains(key.stored())) {
+    if (account == null || account.isAService()) {
       throw new Refused(Refusal.BAD_CREDENTIALS);
     }
-    long expiresAtMs = core.lease.timeMs() + core.settings.signInLifetime().toMillis();
+    long nowMs = core.lease.timeMs();
+    long expiresAtMs =
+        account
+            .accept(key.stored(), source, nowMs)
+            .limit(nowMs + core.settings.signInLifetime().toMillis());
     long epoch = known.epochFor(account.principal().name());
     long serial = core.around.random().nextLong();
     if (!place.isEmpty()) {

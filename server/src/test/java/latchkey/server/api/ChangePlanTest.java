@@ -401,7 +401,7 @@ class ChangePlanTest {
     assertThat(
             rejection.problem().errors().stream().map(flaw -> flaw.pointer() + " " + flaw.detail()))
         .containsExactly(
-            "/principals/0 'kind' is one of engineer, job.",
+            "/principals/0 'kind' is one of engineer, job, service.",
             "/principals/1 'the record' is missing.",
             "/principals/2 'password_hash' is missing.",
             "/principals/3 The id key:0000000000000001:d is that of another job's key.",

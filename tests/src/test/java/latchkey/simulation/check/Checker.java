@@ -2,11 +2,11 @@ package latchkey.simulation.check;
 
 import static latchkey.simulation.Invariant.AN_UNSTOPPABLE_SHELL_IS_LISTED;
 
-import java.util.Map;
 import latchkey.simulation.world.Change;
 import latchkey.simulation.world.History;
 import latchkey.simulation.world.Listing;
 import latchkey.simulation.world.OnCall;
+import latchkey.simulation.world.Poller;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 
@@ -62,9 +62,12 @@ public final class Checker {
     new SignInCheck(judge, history, revocations, world.tally()).checkHistory();
   }
 
-  /** Call it after {@link #checkHistory}. It adds how often each rule was put to the test. */
-  public void checkEmergencies(OnCall onCall, Map<EmergencyCheck.Rule, Long> tested) {
-    new EmergencyCheck(world, truth, onCall, tested).checkHistory();
+  public void checkEmergencies(OnCall onCall, RuleTally tally) {
+    new EmergencyCheck(world, truth, onCall, tally).checkHistory();
+  }
+
+  public void checkAService(Poller poller, RuleTally tally) {
+    new ServiceCheck(world, truth, tally).checkHistory(poller);
   }
 
   /** For an open shell that nothing can stop. Only a stop that may pass for its own hides it. */

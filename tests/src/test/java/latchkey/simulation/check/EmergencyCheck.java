@@ -4,7 +4,6 @@ import static latchkey.simulation.check.Conditions.CLOCK_SLACK_MS;
 import static latchkey.simulation.check.Conditions.HEAL_MS;
 
 import java.util.List;
-import java.util.Map;
 import latchkey.model.credentials.SignIn;
 import latchkey.model.marks.Mark;
 import latchkey.model.marks.Subject;
@@ -37,13 +36,13 @@ public final class EmergencyCheck {
   private final World world;
   private final Truth truth;
   private final OnCall onCall;
-  private final Map<Rule, Long> tested;
+  private final RuleTally tally;
 
-  EmergencyCheck(World world, Truth truth, OnCall onCall, Map<Rule, Long> tested) {
+  EmergencyCheck(World world, Truth truth, OnCall onCall, RuleTally tally) {
     this.world = world;
     this.truth = truth;
     this.onCall = onCall;
-    this.tested = tested;
+    this.tally = tally;
   }
 
   void checkHistory() {
@@ -56,7 +55,7 @@ public final class EmergencyCheck {
         checkUse(command.attempt(), command.shell().mint());
         checkServed(command.attempt(), command.shell().mint());
       } else {
-        deny(Rule.IT_HAS_ONLY_EMERGENCY_GRANTS, command.attempt());
+        tally.deny(Rule.IT_HAS_ONLY_EMERGENCY_GRANTS, command.attempt());
       }
     }
   }
@@ -72,12 +71,12 @@ public final class EmergencyCheck {
                     !it.equals(signIn)
                         && it.proof().equals(proof)
                         && it.attempt().outcome().isYes())) {
-      deny(Rule.A_SIGNATURE_WORKS_ONCE_AT_ITS_SERVER, attempt);
+      tally.deny(Rule.A_SIGNATURE_WORKS_ONCE_AT_ITS_SERVER, attempt);
     }
     if (conditionsOf(attempt)
         .confirming
         .heldThroughout(attempt.beganMs() - HEAL_MS, attempt.endedMs())) {
-      deny(Rule.A_CONNECTED_REGION_SIGNS_NOBODY_IN, attempt);
+      tally.deny(Rule.A_CONNECTED_REGION_SIGNS_NOBODY_IN, attempt);
     }
   }
 
@@ -85,10 +84,10 @@ public final class EmergencyCheck {
     Attempt<?> signedIn = attemptOf(mint.signIn());
     Conditions conditions = conditionsOf(signedIn);
     if (!isAtHome(use, mint)) {
-      deny(Rule.IT_WORKS_ONLY_IN_ITS_REGION, use);
+      tally.deny(Rule.IT_WORKS_ONLY_IN_ITS_REGION, use);
     }
     if (hasHealed(conditions, signedIn.endedMs(), use)) {
-      deny(Rule.THE_HEAL_ENDS_IT_FOR_GOOD, use);
+      tally.deny(Rule.THE_HEAL_ENDS_IT_FOR_GOOD, use);
     }
     long binding = truth.bindingIndex(use, use.endedMs());
     if (marksOn(mint.signIn()).stream()
@@ -97,11 +96,11 @@ public final class EmergencyCheck {
                 it.saved() != null
                     && mint.signIn().epoch() < it.index()
                     && it.index() <= binding)) {
-      deny(Rule.MARKS_BIND_IT, use);
+      tally.deny(Rule.MARKS_BIND_IT, use);
     }
     if (conditions.pastCeiling.heldThroughout(use.beganMs(), use.endedMs())
         && !mayBeExtended(signedIn.server().region(), use)) {
-      deny(Rule.PAST_THE_CEILING_IT_NEEDS_TWO_PEOPLE, use);
+      tally.deny(Rule.PAST_THE_CEILING_IT_NEEDS_TWO_PEOPLE, use);
     }
   }
 
@@ -118,10 +117,10 @@ public final class EmergencyCheck {
     }
     long ceilingMs = world.settings().stalenessCeiling().toMillis();
     if (isSurelyExtended(conditions, command)) {
-      require(Rule.AN_EXTENSION_SERVES_IT, command.outcome().isYes(), command);
+      tally.require(Rule.AN_EXTENSION_SERVES_IT, command.outcome().isYes(), command);
     } else if (conditions.confirming.lastHeldFor(HEAL_MS, command.endedMs())
         > command.endedMs() - ceilingMs + HEAL_MS) {
-      require(Rule.A_CALM_CUT_SERVES_IT, command.outcome().isYes(), command);
+      tally.require(Rule.A_CALM_CUT_SERVES_IT, command.outcome().isYes(), command);
     }
   }
 
@@ -190,18 +189,5 @@ public final class EmergencyCheck {
 
   private Conditions conditionsOf(Attempt<?> attempt) {
     return truth.of(attempt.server().region());
-  }
-
-  private void deny(Rule rule, Attempt<?> attempt) {
-    if (attempt.outcome().isDecided()) {
-      require(rule, !attempt.outcome().isYes(), attempt);
-    }
-  }
-
-  private void require(Rule rule, boolean holds, Attempt<?> attempt) {
-    tested.merge(rule, 1L, Long::sum);
-    if (!holds) {
-      throw new AssertionError(rule + ": " + attempt);
-    }
   }
 }

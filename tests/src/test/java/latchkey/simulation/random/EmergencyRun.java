@@ -12,7 +12,7 @@ import latchkey.model.platforms.Platform;
 import latchkey.server.signin.SignIns.SignedIn;
 import latchkey.simulation.check.Canaries;
 import latchkey.simulation.check.Checker;
-import latchkey.simulation.check.EmergencyCheck;
+import latchkey.simulation.check.RuleTally;
 import latchkey.simulation.machine.Scheduler;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Change;
@@ -25,7 +25,10 @@ import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 
-/** One seed of engineers on call, through long cuts and the faults of a {@link RandomRun}. */
+/**
+ * One seed of engineers on call and a service, through long cuts and the faults of a {@link
+ * RandomRun}.
+ */
 public final class EmergencyRun {
   private static final long FAULTS_MS = 180_000;
 
@@ -45,7 +48,7 @@ public final class EmergencyRun {
   }
 
   /** Throws at the first rule that fails, and otherwise adds how often each was tested. */
-  public void run(Map<EmergencyCheck.Rule, Long> tested) {
+  public void run(RuleTally tally) {
     Change setUp = world.history().edits(OnCall.edits());
     setUp.sendTo(world.servers().getFirst()).awaitYes();
     world.history().changes.clear();
@@ -55,6 +58,8 @@ public final class EmergencyRun {
     var operators = new Operators(stage, checker);
     var faults = new ArrayList<>(new NetworkFaults(stage, chance, world.network()).all());
     faults.addAll(new NodeFaults(stage, operators).all());
+    var polling = new Polling(stage, operators);
+    polling.start();
     cutsInTurn();
     stage.repeat(chance.between(3000, 60_000), () -> chance.oneOf(faults).run());
     stage.repeat(1500, this::signIn);
@@ -65,7 +70,8 @@ public final class EmergencyRun {
     chance.runUntil(stage::isOver, 2 * FAULTS_MS);
     world.runFor(Duration.ofSeconds(30));
     try {
-      checker.checkEmergencies(onCall, tested);
+      checker.checkEmergencies(onCall, tally);
+      checker.checkAService(polling.poller, tally);
     } catch (AssertionError broken) {
       throw new AssertionError(broken.getMessage() + '\n' + String.join("\n", story), broken);
     }

@@ -34,6 +34,8 @@ public enum Outcome {
   STALE,
   NOT_CUT,
   OTHER_REGION,
+  KEY_EXPIRED,
+  WRONG_ADDRESS,
 
   NO_LEASE,
   NO_STORE,

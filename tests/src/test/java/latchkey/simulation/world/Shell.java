@@ -184,7 +184,7 @@ public final class Shell {
     return usual.account(login.box(), STOP, login.caller(), List.of(arguments)).await();
   }
 
-  private static Outcome outcomeOf(Authorization answer) {
+  static Outcome outcomeOf(Authorization answer) {
     return answer instanceof Authorization.Deny deny
         ? Outcome.of(deny.reason())
         : Outcome.PERMITTED;

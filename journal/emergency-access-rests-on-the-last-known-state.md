@@ -1,0 +1,29 @@
+# Emergency access rests on the last known state
+
+Issue 66. [The page for the night](../docs/emergency.md) says how it is used, and [P18](../docs/promises.md) what it promises.
+
+## Decisions
+
+| Choice | Rejected | Why |
+|---|---|---|
+| The region and the time of an emergency sign-in are in its `keySerial` | A new field | A sign-in travels in tokens, logins and marks of every level. Their formats stay as they are |
+| Its login name has a kind of tag of its own | Asking the shard what a login is | Grants go by the line, so a server knows which to apply from the request alone |
+| A server never caches such a line | Forgetting them all at the heal | They are few, and a heal then needs no message to end them |
+| Challenges are signed with a key of the server's run, and only the answered ones are remembered | A table of open challenges | A stranger can fill no memory. The answer must go to the server that asked |
+| Access ends with the first confirmation after the cut | Some minutes of grace | The ordinary way in works from then on, and knows of removals that the region had missed. A second cut does not bring the access back |
+| The witness stores an extension under the confirmation that it extends, and a server asks for it when it needs it | A field in each renewal | Renewals are a carrier's hot path. The next confirmation voids it with no further write |
+| Only engineers extend, after a wait, and for 24 h at most | Jobs too | A script would extend for ever, and the ceiling would mean nothing |
+
+## Limits
+
+- `revoke` ends an engineer's emergency sign-ins, but the key signs in again, as a password does. A lock or the key's removal keeps them out.
+- `logout` cannot be saved in a cut. A local lock can.
+- Hardware keys were tested with signatures that our own code made and OpenSSH verified, and not with a device.
+- While notices wait for the view, a RADIUS login under the plain name can be denied to an engineer who has only emergency grants on that device. It was found by reading `Foresight`, and has not been seen.
+
+## What went wrong on the way
+
+- A restore's replay would have kept an SSH key or an alias that a later edit had removed. It now drops them.
+- Linux shells of an emergency sign-in were denied, since the look-up before a login did not know the new names.
+- `latchkey login` reported a distant region's refusal in place of the near one's `stale`.
+- A model tester, working from the manual alone, found that `status` refused an emergency sign-in, and that `whoami` listed rights which such a sign-in lacks.
