@@ -75,7 +75,7 @@ def link(records: Path, lab: Path) -> None:
     run("lab", "kill", *stores, "--dir", lab)
     for copies in lab.glob("**/copies"):
         for file in records.glob("*.columns"):
-            os.link(file, copies / file.name)
+            os.link(file, copies / file.name.replace("audit-0000", "audit-0001"))
     run("lab", "start", *stores, "--dir", lab)
     run("status", "--wait", 180, "--lab", lab)
 
