@@ -49,6 +49,8 @@ public final class Trial {
   private final Estate after;
   private final Occasion now;
   private final Concerned concerned;
+  private final Likenesses users;
+  private final Likenesses devices;
   private final Findings findings = new Findings();
   private final Map<Both, Case> cases = new ConcurrentHashMap<>();
 
@@ -57,6 +59,8 @@ public final class Trial {
     this.after = after;
     now = Occasion.at(nowMs);
     concerned = new Concerned(before, after, nowMs);
+    users = Likenesses.ofUsers(before, after);
+    devices = Likenesses.ofDevices(before, after);
   }
 
   /** {@code log} hands over the tallies of a census, and gives the regions that it may lack. */
@@ -70,7 +74,9 @@ public final class Trial {
 
   @SuppressWarnings("ReferenceEquality") // Equal cases are one object.
   private void judge(Tally tally) {
-    var byLine = new HashMap<Long, Case>();
+    int[] userKinds = users.of(tally.users());
+    int[] deviceKinds = devices.of(tally.devices());
+    var byKinds = new HashMap<Long, Case>();
     // Most commands are only ever run under one case, so each remembers its last.
     var lastCase = new Case[tally.commands().size()];
     @Nullable Change[] lastChange = new Change[lastCase.length];
@@ -78,8 +84,15 @@ public final class Trial {
     for (int group = 0; group < tally.size(); group++) {
       String user = tally.users().get(tally.user(group));
       String device = tally.devices().get(tally.device(group));
-      long line = (long) tally.user(group) * tally.devices().size() + tally.device(group);
-      Case held = byLine.computeIfAbsent(line, _ -> caseOf(user, device));
+      long kinds =
+          (long) userKinds[tally.user(group)] * Integer.MAX_VALUE
+              + deviceKinds[tally.device(group)];
+      Case held = byKinds.computeIfAbsent(kinds, _ -> caseOf(user, device));
+      Rights was = held.before();
+      Rights is = held.after();
+      if (was != null && is != null && was.privilege() != is.privilege()) {
+        findings.newLevel(user, was.privilege(), is.privilege(), device);
+      }
       int command = tally.command(group);
       if (held.differs() && lastCase[command] != held) {
         lastCase[command] = held;
@@ -112,11 +125,8 @@ public final class Trial {
     if (who == null || where == null) {
       return GONE;
     }
-    Rights was = before.policy().rights(who.principal(), where, now);
+    Rights was = before.rights(user, device, now);
     Rights is = after.rights(user, device, now);
-    if (was != null && is != null && was.privilege() != is.privilege()) {
-      findings.newLevel(user, was.privilege(), is.privilege(), device);
-    }
     boolean unsettled = concerned.isUnsettled(who.principal(), where);
     return cases.computeIfAbsent(new Both(was, is, unsettled), _ -> caseOf(was, is, unsettled));
   }
