@@ -1,0 +1,43 @@
+# Trying and undoing a change
+
+A model tester took `show running-config` out of a role. The dry run showed only the rules, and the next of 5,200 backups was denied. Applying an earlier export to go back left the change's new grant in place.
+
+## The replay runs on the server
+
+| Option | Why it lost or won |
+|---|---|
+| The command fetches records and an export, and judges them | An hour of the peak is 270 million records, or 90 GB of JSON. And the command may be of another release than the servers |
+| Members judge their own files | No records would travel, but members would need the planned estate, which is only a server's draft |
+| **Members count, and the server judges the counts** | The dry run has both estates in hand, and calls `Rights.permits` as a device thread does. 72 million groups travel in 605 MB |
+
+Both estates judge every command. Comparing with the recorded outcome would blame the change for all that has changed since.
+
+Grouping saves less than we guessed: 90 million records are 72 million groups, since a shell seldom repeats a command. What saves most is reading nobody whom the change cannot concern.
+
+## Where the time goes
+
+`bench/replay.py` on 4 CPUs, which the whole lab shared, on a busy machine. The log had 90 million records, a third of an hour of the peak. One run each.
+
+| Change | Wall | The server's CPU | Members' CPU |
+|---|---|---|---|
+| Everybody's role, first version, quick compiler only | 182 s | 183 s | 297 s |
+| Everybody's role, rights looked up by likeness, full compiler | 65 s | 52 s | 170 s |
+| One job's group, the same | 8 s | 2 s | 23 s |
+
+The second row has two changes, which were not timed apart. In a profile of the first, a third of the server's time went on looking up rights for each pair of user and device, and nearly half on judging. Both found the same 2,312,655 denials.
+
+The CPUs were busy throughout, so this is all computing. A whole hour needs about 670 s of CPU, of which 160 s are the server's. That is about 21 s on 32 CPUs if it spreads evenly. The server uses half of its CPUs, so one with fewer than six would miss the minute. Counting costs members 1.9 µs a record, and is the next thing to cut.
+
+The same run imported 45,000 rows of ISE's CSV in 4 s, and applied them in 19 s.
+
+## What a replay cannot know
+
+A count has no time, address or kind of sign-in. So if a changed grant depends on one of those, an answer that seems to stay is reported as not judged. A first draft said so of every changed grant with any condition. That would have hidden all commands under an imported `expires`.
+
+A command may have both a permit's record and an accounting record. Adding them would double the prediction, so a group takes the larger of the two, plus its denials.
+
+## Revert runs on the server too
+
+A command could read the `edit` records, check for conflicts and call `apply`. But another change could come between its check and its write, and a retry would see its own first attempt as a conflict. On the server the check is part of the plan, which the directory refuses if it was overtaken.
+
+A conflict is a record that differs now from what the change left, so one that was changed and changed back is none. Principals are never reverted: an old record can hold an emergency key or an identity, and putting that back would revive a credential. Old device secrets are not in the log at all. A partial undo must be asked for, since a silent one looks like a whole one.
