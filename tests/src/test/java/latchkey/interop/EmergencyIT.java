@@ -82,7 +82,9 @@ class EmergencyIT {
       assertThat(asEngineer(1, "latchkey lock --here job-0")).contains("only gets tokens");
       assertThat(admin("lock", "--here", LOCKED, "--region", "west")).contains("Locked in west");
       assertThat(asEngineer(0, "latchkey status")).contains("west", "cut", "local locks: 1");
-      assertThat(asEngineer(0, "latchkey whoami")).contains("extend", "only in an emergency");
+      assertThat(asEngineer(0, "latchkey whoami"))
+          .contains("extend", "only in an emergency")
+          .doesNotContain("revoke");
       assertThat(asEngineer(1, signIn(LOCKED))).contains("locked");
 
       twoPeopleExtendItPastTheCeiling(shell);
@@ -129,6 +131,7 @@ class EmergencyIT {
     admin("status", "--wait", "60");
     assertThat(admin("policy", "explain", "--emergency", ON_CALL, "west-ios-0", REPAIR))
         .contains("night");
+    assertThat(admin("access", ON_CALL)).contains("night (emergency)");
   }
 
   private SignatureRequest aSignatureWorksOnceAndOnlyAtItsServer() {

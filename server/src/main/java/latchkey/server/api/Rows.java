@@ -80,7 +80,11 @@ final class Rows {
     Predicate<Grant> giving(Estate estate, Principal principal, Device device) {
       return it ->
           it.covers(principal, device)
-              && (estate.policy().isInForce(it, principal, device, Occasion.at(timeMs))
+              && (!it.emergency() || !principal.emergencyKeys().isEmpty())
+              && (estate
+                      .policy()
+                      .isInForce(
+                          it, principal, device, Occasion.at(timeMs).inAnEmergency(it.emergency()))
                   || isRequestable(it));
     }
 
