@@ -261,6 +261,7 @@ class PatchPublisherTest {
   @Test
   void aMemberThatTookAnImageOffersNothingFromBeforeIt() {
     var member = new Member();
+    member.mirror.step(deltas.revocations(10));
     Mirror server = member.newServer();
     member.mirror.step(deltas.revocations(1000));
     var restored = new Member();
