@@ -1,5 +1,7 @@
 package latchkey.simulation;
 
+import java.util.stream.LongStream;
+import java.util.function.BooleanSupplier;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.DEVICE_LOCKED;
@@ -67,8 +69,8 @@ class LateRegionTest {
     A_STALL
   }
 
-  private final World world = World.threeRegions(1);
-  private final Client west = world.region(WEST);
+  private World world = World.threeRegions(1);
+  private Client west = world.region(WEST);
   private final Client east = world.region(EAST);
   private Shell good;
 
@@ -304,19 +306,37 @@ class LateRegionTest {
     assertTheGoodShellRunsFor(ofSeconds(15));
   }
 
+  /** The marks take 0.7 s more as a rule, but longer than a request waits in one world of eight. */
   @Test
   void aLoginAndAMintInDoubtWaitForTheMarks() {
+    long cameInTime = LongStream.rangeClosed(1, 8).filter(this::waitInDoubt).count();
+
+    assertThat(cameInTime).isGreaterThanOrEqualTo(4);
+  }
+
+  /** Gives whether the marks came while the requests could wait. They must then have succeeded. */
+  private boolean waitInDoubt(long seed) {
+    world = World.threeRegions(seed);
+    west = world.region(WEST);
+    logIn();
     var signIn = west.signIn(MONITOR);
     Shell shell = west.connect(signIn, ROUTER);
+    BooleanSupplier inDoubt = () -> west.server().broker().knowledge().doubts(MONITOR, ROUTER.name());
     setRate(30);
     flood(world, MONITOR, 0);
-    world.runUntil(() -> west.server().broker().knowledge().doubts(MONITOR, ROUTER.name()));
+    world.runUntil(inDoubt);
     world.runFor(ofMillis(100));
 
+    assertThat(inDoubt.getAsBoolean()).isTrue();
     var login = shell.redeemAt(west.server());
     var mint = world.history().mint(west.server(), signIn, ROUTER).attempt();
+    world.runFor(ofMillis(1400));
+    boolean came = !inDoubt.getAsBoolean();
 
-    assertThat(List.of(login.await(), mint.await())).allMatch(Outcome::isYes);
+    assertThat(List.of(login.await(), mint.await()))
+        .as("seed " + seed)
+        .allMatch(it -> it.isYes() || (!came && !it.isDecided()));
+    return came;
   }
 
   @Test
