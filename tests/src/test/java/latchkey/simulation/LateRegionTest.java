@@ -1,7 +1,5 @@
 package latchkey.simulation;
 
-import java.util.stream.LongStream;
-import java.util.function.BooleanSupplier;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.DEVICE_LOCKED;
@@ -26,8 +24,10 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import latchkey.directory.LockOrigins;
 import latchkey.directory.NoticedDenials;
@@ -311,7 +311,7 @@ class LateRegionTest {
   void aLoginAndAMintInDoubtWaitForTheMarks() {
     long cameInTime = LongStream.rangeClosed(1, 8).filter(this::waitInDoubt).count();
 
-    assertThat(cameInTime).isGreaterThanOrEqualTo(4);
+    assertThat(cameInTime).isGreaterThanOrEqualTo(5);
   }
 
   /** Gives whether the marks came while the requests could wait. They must then have succeeded. */
@@ -321,7 +321,8 @@ class LateRegionTest {
     logIn();
     var signIn = west.signIn(MONITOR);
     Shell shell = west.connect(signIn, ROUTER);
-    BooleanSupplier inDoubt = () -> west.server().broker().knowledge().doubts(MONITOR, ROUTER.name());
+    BooleanSupplier inDoubt =
+        () -> west.server().broker().knowledge().doubts(MONITOR, ROUTER.name());
     setRate(30);
     flood(world, MONITOR, 0);
     world.runUntil(inDoubt);
