@@ -28,7 +28,7 @@ The second row has two changes, which were not timed apart. In a profile of the 
 
 The CPUs were busy throughout, so this is all computing. A whole hour needs about 670 s of CPU, of which 160 s are the server's. That is about 21 s on 32 CPUs if it spreads evenly. The server uses half of its CPUs, so one with fewer than six would miss the minute. Counting costs members 1.9 µs a record, and is the next thing to cut.
 
-The same run imported 45,000 rows of ISE's CSV in 4 s, and applied them in 19 s.
+The same run imported 45,000 rows of ISE's CSV in 4 s, and applied them in 19 s. A wider export, with all 50 columns and saved as Excel does with semicolons and Windows-1252, took 23 s for both. It cannot be reverted, since one change may remove only 25,000 devices.
 
 ## What a replay cannot know
 
