@@ -40,10 +40,32 @@ What we give up is that a carrier's own tools could have read the files. `audit 
 
 A server that writes 65 records a second takes 13.2 bytes.
 
+## At full size
+
+`ManyRecords FOLDER 200` and then `SearchBenchmark FOLDER PACKED`, at e039d6d1 on 32 quiet EPYC CPUs, with 0.2 s withheld. It is one member with its four threads and cached files, and no server or network. Each search was run three times in one process.
+
+| | Found | s | Target |
+|---|--:|---|---|
+| A word that is nowhere | 0 | 5.4, 5.4, 5.8 | 20 |
+| A pattern | 117 | 5.5, 5.5, 5.4 | 20 |
+| A device of middle rank | 2,120 | 0.20, 0.16, 0.16 | 1 |
+| A busy engineer | 5,872 | 0.42, 0.41, 0.43 | 1 |
+| An engineer of middle rank | 521 | 0.07, 0.07, 0.06 | 1 |
+| A user who is nowhere | 0 | 0.09, 0.05, 0.04 | |
+| The same, with each file linked ten times | 0 | 0.55, 0.43, 0.39 | Hardly more |
+| A count of every command, once | 160 million groups, 1.1 GB | 35 | |
+
+The files took 16.8 bytes a record, and 2.6 µs to pack.
+
+**A search for a key is not flat in the size of the log.** It opens each file of the period, which takes 80 µs. That is under a second at ten times this log, but 13 months need a period or an index across files.
+
+The word's search spends 27 ns a record on each of four threads. It must read and decompress about 20 bytes of distinct commands a record and take one step for each, which I put at 30 to 40 ns of the 108. I did not measure that limit, and stopped since the target is met.
+
 ## What I got wrong
 
 - **I first kept the rows in time order.** A word was quickest so, but a shell of 5 s lay in eleven blocks, and each was decompressed whole for two or three records. A device's search was nine times slower than on lines.
 - **Dealing by device alone then hurt quiet servers.** Their page spans half an hour, so every page of a search's results read all of it, for every server: 776 ms with 40 servers, against 35 on lines. With a few hundred servers on one shard, members would have timed out. A page is now first cut into slices of about 10 s, which took that to about 200 ms.
+- Forty quiet servers still cost 200 to 600 ms for each page of results, against 30 to 110 on lines. Hundreds on one shard were not tried.
 - A search read 16 pages at once, which is 2 million records. For a busy user that was 480 ms for each 10,000 results. It now starts with one page, and widens only if that gives few: 136 ms.
 - **I took packing at idle priority to be free.** At the peak it took 0.5 to 0.6 cores on a shard's members, a sixteenth of the region's CPU. A folder that takes over 10,000 records a second now leaves its files for up to an hour.
   That moves the work, and saves none: a peak of over an hour pays it again, about 3 µs for each of the three copies. Until then those files are searched as lines.
@@ -52,7 +74,7 @@ Packing once and sending the result was not built. A member would have to check 
 
 ## Masking
 
-A search must pass every command that today's rules would mask further (see [sifting](audit-sifting.md)), and asking that costs more than the pattern. So a member notes those commands in the block, with its release's name. Under a later release it asks again for each distinct command, which makes a word's search of old files slower. That was not timed.
+A search must pass every command that today's rules would mask further (see [sifting](audit-sifting.md)), and asking that costs more than the pattern. So a member notes those commands in the block, with its release's name. Under a later release it asks again for each distinct command, which makes a word's search of old files slower. It took 0.73 s in place of 0.27.
 
 ## Counting
 
@@ -64,3 +86,5 @@ An ordinary search still reads both members' copies. They work at the same time,
 
 A backlog is masked again on its way out, and that took two fifths of the exporter's time, in a copy of each field. Fields are now judged in place, and the next batch is read while the last is sent.
 Beside 60,000 new records a second, on four busy CPUs that also ran the sink, the two together took rsyslog from 140,000 records a second to 229,000, and Kafka from 105,000 to 194,000. I did not time them apart, and the first figures were taken under a profiler.
+
+On the 32 CPUs, with both sinks running at once on half each and 23 s withheld in 38, the backlog shrank by 141,000 and 146,000 a second for rsyslog in two periods of 10 s, but only by 83,000 and 55,000 for Kafka. With the new records, rsyslog got 3.4 times the peak's rate and Kafka 2.2. I do not know why Kafka was slower there. The two shared one disk.

@@ -70,3 +70,9 @@ A member that passes a segment on now checks its pages without keeping their tex
 ## What stands in the way
 
 The two targets pull against each other. The CPU target leaves the log about 7 µs a record, or 0.4 cores at the peak. By the table that needs batches of over 50 KB, which take 2.5 ms to fill, while the target for the median is under 2 ms.
+
+## What packing and signing add
+
+Nothing more was done for a record's wait, and both targets are still missed. A profile of the whole peak gave the audit log's threads 0.75 of 8.8 cores before these two additions, which is 11 µs a record.
+
+[Packing](audit-columns.md) adds 2.6 µs for each of the three copies, though for up to an hour not during a peak. [Signing](audit-proof.md) adds a SHA-256 of each line on the log's loop, while the next batch is synced. That was not timed by itself.
