@@ -13,6 +13,8 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [Splitting the three largest packages](regrouping-the-packages.md)
 - [Servers serve only from level 6](serving-only-from-level-6.md)
 - [A lease does not wait for the view](a-lease-does-not-wait-for-the-view.md)
+- [What a lease may wait for](what-a-lease-may-wait-for.md)
+- [An idle server](an-idle-server.md)
 - [Views as flat pages](views-as-flat-pages.md)
 - [The baseline](baseline.md)
 - [The consensus library, and what we replaced in it](consensus-library.md)

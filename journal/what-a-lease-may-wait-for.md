@@ -1,0 +1,95 @@
+# What a lease may wait for
+
+[A lease does not wait for the view](a-lease-does-not-wait-for-the-view.md) left two waits behind: a server's thread of low priority, and the witness's own loop.
+
+## A thread of low priority
+
+In an upgrade on a full machine, two servers lost their leases and denied 8 good commands. The suspect was the thread that builds views, which had a tenth of an ordinary share. A lease still waits for it at level 6, and for any change that has no losses.
+
+`faults/denial-busy-machine-starves-a-servers-view.py` puts four busy programs on each of four CPUs, in the server's session. It then adds a platform with 5,000 devices, three times.
+
+| The thread | Good commands denied | The slowest answer, s |
+|---|---|---|
+| Lowered (4906e8b1) | 5 of 153 | 4.96 |
+| At the loop's priority | 0 of 283, 274, 222 and 319 | 3.67, 1.72, 2.66, 0.81 |
+
+The first two of those four runs shared their CPUs with a compiler too, and the last two had no start-up cache. In the last, the slow answer was the server's very first command. We did not note which it was in the others, and **two are over the 2 s that a command may take**.
+
+| Option | Judgement |
+|---|---|
+| Raise the thread when a lease begins to wait | A process with no rights cannot raise a thread again |
+| A second, ordinary thread for such changes | It would wait for the page that the low one is in the middle of. And a change with losses is waited for too, once it is due |
+| **Do not lower it** | Chosen. A build then competes with requests as one thread among them |
+
+We also suspected that the lowered compiler held up the JVM's safepoints. It did not: none of the longest safepoints had taken over 3 ms to reach.
+The upgrade's own denials were not replayed, so that they had this cause remains an inference.
+
+## The witness's loop
+
+It decoded and applied each change, between its rounds, its renewals and its shard's logins.
+
+| Option | Judgement |
+|---|---|
+| A loop of its own for leases | Logins still stand still, and the leader still seems hung to its followers |
+| Apply committed entries on another thread | Later entries must wait their turn, and those are logins and notices. A round that reveals the change cannot confirm before it is applied, so leases gain nothing |
+| **Build the views before the commit** (`Prebuilder`) | Chosen, and the only one built. Logins and notices pass the change, and the loop later adopts finished views |
+
+It is a cache. The mirror still moves by its log alone, and takes a prebuilt view only if that came from the very same view object and the same bytes. `PrebuilderTest` catches a planted bug in each of those two rules. `SlowViewsTest` stops the thread during an import, and asks for leases, a login and a revocation meanwhile.
+
+**What is still on the loop:** images, pages that servers or the directory hand over, whatever lies beyond 2,048 unadopted deltas, and all of a follower's work.
+**What it costs:** followers now begin a build when the leader has ended its own, so servers get a large change one build later.
+**Its gain was not measured alone.** With 100 servers the leader's loop used 11 to 13 CPU-seconds in 35 s with it or without, since logins are most of its work. No run of either build changed its leader. The case that needs it is a change that moves tens of thousands of devices, and we ran none.
+
+## One brake on bulk marks, not two
+
+`MarkPace` spaced large batches at 25,000 marks a second, and no run had ever shown it to do anything. `MarkWindow` follows the servers, and bounds the same thing. The pace is deleted.
+The window let a crowd lack only 300,000 marks among all its servers, since each lease waited for each mark. From level 7 a crowd may lack 15,000, as any region may, and takes them in one patch.
+
+72 writers then saved a million marks in 86 s on four CPUs, and all 2,377 good commands passed (`faults/denial-marks-in-bulk-cost-the-leases.py`). Earlier runs took 53 and 61 s, on other days and with start-up caches, so that compares nothing. The wider window's gain for a crowd is not measured.
+
+## An import with 100 servers
+
+`bench/bulk.py --seconds 35` on 32 EPYC CPUs, with the import of 45,000 devices at 10 s and the flood from 22 s. The builds ran in turn. The later one has all of the above, and patches.
+
+| | e5bb1575 | 7b88b3ac |
+|---|---|---|
+| CPU-seconds that the host withheld, in about 115 s | 415, 151, 1 | 201, 191, 1 |
+| Servers that lost a lease | 69, ?, 2 | 1, 2, ? |
+| Good commands denied | 138, ?, 0 | 0, 0, ? |
+| Other failures | Many, ?, one mint | One probe of a revoked shell timed out, one resend got `no_store`, ? |
+| A command's p99 and maximum, ms | 1,991 and 8,789, ?, 257 and 2,334 | 434 and 3,585, 289 and 3,128, ? |
+| The servers' builders, CPU-seconds | 34, ?, 55 | Under 22, under 22, ? |
+| Changes of leader | 0, ?, 0 | 0, 0, ? |
+
+Our own time limit ended the two runs marked `?` before their reports. **All four others failed**, and no pair met the same host, so the table shows little beyond the builders' CPU. The flood reached about 13,000 marks.
+
+One or two servers of a hundred stand still for 2 to 3 s, even on a quiet host, while all of them together use 12 of 32 CPUs. So it is not the amount of work.
+Our guess is `CrowdShare`: a server whose lease is overdue *lowers* its share to an eighteenth, to spare the witness, even when it is the one that is starved. We kept no logs of those servers.
+
+## Rounds, split
+
+`Rounds` had 597 lines, and its states were implied by counters. `RegionLease` now has the states and their table, `RoundAnswers` what the answers prove, and `ChangeFetcher` the fetching. `LeaseTimes` has the limits behind P6, and a test checks their sums.
+
+| Was | Is |
+|---|---|
+| `Debts` | `OverdueChanges` |
+| `LookAhead` | `NoticeFetcher` |
+| `Lookout` | `StandbyFetcher` |
+| `Wellness` | `LeaseHealth` |
+
+`Foresight`, `Outlook` and `Finds` keep their names. A hundred random seeds passed afterwards.
+
+The planted bug "a lease of three seconds" had never made one. It changed a constant that its users had inlined, and so broke only the test for a cut's long lease. It is now two bugs, and both are caught.
+
+`LateRegionTest` had one case that passed or failed with its one seed's draws. Over 16 seeds, a doubt outlasted a request's wait twice before these changes, and once or twice after. It now tries eight worlds, and a second model read that change.
+
+## The weak term in P6's sum
+
+The sum after a heal leaves a witness 2 s to hear from the directory again. On a starved machine that took over 5 s, and revoked shells were permitted until 12 s. See [the outside check](c-outside-check-of-0.7.0.md).
+A round counts as a miss if the leader's own peers echo in time. That proves that its loop runs, but says nothing of handshakes, here or at the far end.
+
+| Not built | Why |
+|---|---|
+| Members dial ever more seldom while their attempts connect and get no answer | Behind a proxy that accepts and then drops, the heal would be noticed up to 8 s late |
+| Renew no long lease once any byte has come from afar | It needs a new signal through the link and its simulation, and a bound for links that pass only a few bytes |
+| In a cut, dial only the two far directory members | It leaves a ninth of the handshakes, and is the one to build first |
