@@ -14,6 +14,12 @@ Issue 66. [The page for the night](../docs/emergency.md) says how it is used, an
 | The witness stores an extension under the confirmation that it extends, and a server asks for it when it needs it | A field in each renewal | Renewals are a carrier's hot path. The next confirmation voids it with no further write |
 | Only engineers extend, after a wait, and for 24 h at most | Jobs too | A script would extend for ever, and the ceiling would mean nothing |
 
+## The drill
+
+`bench/emergency.json` ran twice with `--servers 1 --set staleness_ceiling=30s`, on 4 virtual CPUs. Neither run broke a promise. The first failed all the same: its only kill of a leader was in the stale region, so P12 got no case. The workload now kills one in a region that is well too.
+
+The second passed, with 4 sign-ins by key, 6 requests to extend, and 530 emergency logins. It also revoked a service's old password in the cut region and in another.
+
 ## Limits
 
 - `revoke` ends an engineer's emergency sign-ins, but the key signs in again, as a password does. A lock or the key's removal keeps them out.
