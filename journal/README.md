@@ -61,6 +61,8 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [A policy before its first request, and after an edit](a-policy-before-its-first-request.md)
 - [Masking in one pass](masking-in-one-pass.md)
 - [Fewer hops in a commit](fewer-hops-in-a-commit.md)
+- [Flat tables for lines, and a mint's own link](flat-lines-and-a-mints-own-link.md)
+- [Probes for a thousand servers, and a load for ten times the peak](probes-for-a-thousand-servers.md)
 - [One change, and only what it touches](one-change-and-what-it-touches.md)
 - [A start with less to do](a-start-with-less-to-do.md)
 - [The login path](login-path.md)
