@@ -113,6 +113,9 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [Checking a drill](checking-a-drill.md)
 - [Checking from outside](checking-from-outside.md)
 - [The check of 0.5.0 from outside](outside-check-of-0.5.0.md)
+- [The check of 0.7.0 from outside](c-outside-check-of-0.7.0.md)
+- [K201 to K223, checked again](c-the-bugs-of-plain-use.md)
+- [A second reading of closes and spare names](c-second-reading-of-closes-and-spare-names.md)
 - [Running the tests in lanes](tests-in-lanes.md)
 - [Fuzzing past the digests](fuzzing.md)
 - [An outside check of upstreams, the Python client and the console](outside-check-of-upstreams-and-clients.md)
