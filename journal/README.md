@@ -82,6 +82,8 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 
 ## People and policy
 
+- [Importing without permitting more, and `deny_always`](importing-without-permitting-more.md)
+- [Trying and undoing a change](trying-and-undoing-a-change.md)
 - [An upstream server](an-upstream-server.md)
 - [The web console](the-web-console.md)
 - [Single sign-on](single-sign-on.md)
