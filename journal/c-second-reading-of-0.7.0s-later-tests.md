@@ -1,0 +1,31 @@
+# A second reading of the tests that changed after 4906e8b1
+
+A model that wrote none of them read every hunk that removes or changes a line of an existing test, and the new checks of emergency access and of services. This was reading only.
+It left out added cases, and its own changes: the drill's checker without level 4, the excuse for a spare name, and the tests of RADIUS bursts, closes and locks. **Nobody else has read those.**
+
+## Existing tests
+
+| Change | Judgement |
+|---|---|
+| `LateRegionTest` tries a login in doubt in eight worlds, of which five must be in time | **Looser**: a refusal now passes in up to three, as known issue 26 allows. The old test passed by one seed's luck. Where the marks come in time it is as strict, eight times over |
+| `MarkPaceTest` went with `MarkPace` | Right for the pace. `MarkWindowTest` has taken over the small request that passes. **No case is left for a resent batch that must not queue twice**, and waiting batches are now bounded only by their 3 s |
+| The planted bug `lease-of-three-seconds` changes the witness's grant, and not the shared constant | As good a bug. The others only follow moved code, and several are new |
+| `EveryKindIT` mixes only level 6's kinds with 0.6.0, and expects 400 for the new ones | Stricter. Any 400 passes, and the two kinds that need another new one first are not sent |
+| `Kind.otherRights` leaves out `extend` | As strict, since no job can hold it |
+| `CallTable` has rows for emergencies and reverts, whose allowed callers get 400, 401 or 404 | As strict. Forbidden callers must still get their own codes |
+| `TacPlusAgreesTest` excuses denials by `cmd` block, and not by user | Stricter, though `patterns` now has one listed denial. Any extra permit still fails |
+| `LossesTest` draws vetoes, the simulation's shards build views on a slow thread, and `DeployingIT` checks the archive | Stricter |
+| Messages that list fields or kinds, constructors, and paths of the manual | No effect |
+| The pinned shapes | Only level 7's changed. No stored sample did |
+| `StepCost` warms up for 90 s, down from 150, and has a carrier's policy | A benchmark. Its figures cannot be compared with earlier ones |
+
+## The new checks are weaker than the old ones
+
+| Where | What passes that should not |
+|---|---|
+| `RotationCheck`, `NightCheck`, `ServiceCheck`, `EmergencyCheck` | **Silence or an error counts as a denial**, or is not judged. The other checks count it as a permit, since a device with a fallback then runs the command. So nothing shows that a revoked service's shell, or an emergency shell after the heal, *hears* its denial in time. `RotationCheck`'s proof of coverage is met by silence too |
+| `NightCheck.checkTheCeiling` | A refused request counts as a second person's, and any earlier failure lets the next request extend. `EmergencyCheck` does this properly |
+| `NightCheck.checkItsCut`, `EmergencyCheck.hasHealed` | Emergency access for 10 s after a heal, even at a server that is `current`. The manual says "at once" |
+| `bench/emergency.json` | Nothing, as a workload: it has a second cut 13 s after the heal, a restart storm and two dead leaders. But **no test of the suite runs it** |
+
+From outside, on a cluster with no fault at that moment, both kinds of shell got a real denial, and emergency shells got it as soon as their servers were `current`.
