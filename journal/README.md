@@ -52,6 +52,7 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 ## Speed and load
 
 - [The peak after the first steps of 0.7.0](the-peak-after-the-first-steps.md)
+- [The peak after the redesigns](the-peak-after-the-redesigns.md)
 - [Where the time goes in 0.6.0](where-the-time-goes-in-0.6.0.md)
 - [Where a login's time goes](where-a-logins-time-goes.md)
 - [Where a server's start, an import and one change spend their CPU](where-a-servers-start-and-changes-go.md)
