@@ -119,6 +119,7 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [The check of 0.7.0 from outside](c-outside-check-of-0.7.0.md)
 - [K201 to K223, checked again](c-the-bugs-of-plain-use.md)
 - [A second reading of closes and spare names](c-second-reading-of-closes-and-spare-names.md)
+- [A second reading of 0.7.0's later tests](c-second-reading-of-0.7.0s-later-tests.md)
 - [Running the tests in lanes](tests-in-lanes.md)
 - [Fuzzing past the digests](fuzzing.md)
 - [An outside check of upstreams, the Python client and the console](outside-check-of-upstreams-and-clients.md)
