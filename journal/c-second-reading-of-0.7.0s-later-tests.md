@@ -1,7 +1,7 @@
 # A second reading of the tests that changed after 4906e8b1
 
 A model that wrote none of them read every hunk that removes or changes a line of an existing test, and the new checks of emergency access and of services. This was reading only.
-It left out added cases, and its own changes: the drill's checker without level 4, the excuse for a spare name, and the tests of RADIUS bursts, closes and locks. **Nobody else has read those.**
+It left out added cases, and its own changes: the drill's checker without level 4, the excuse for a spare name, and the tests of RADIUS bursts, closes and locks. Another model read [three commits of those](#the-readers-own-changes), and nobody has read the rest.
 
 ## Existing tests
 
@@ -29,3 +29,27 @@ It left out added cases, and its own changes: the drill's checker without level 
 | `bench/emergency.json` | Nothing, as a workload: it has a second cut 13 s after the heal, a restart storm and two dead leaders. But **no test of the suite runs it** |
 
 From outside, on a cluster with no fault at that moment, both kinds of shell got a real denial, and emergency shells got it as soon as their servers were `current`.
+
+## The reader's own changes
+
+A model that wrote none of these three commits read them, and ran nothing.
+
+| Commit | Judgement |
+|---|---|
+| de6c321d, the drill's checker without level 4 | As strict for any history that a server can now make: the rules for login names are moved, with only their branches for older logins gone. It deletes **eleven** tests, not the eight that it says |
+| Its retimed `anExpiredShellWorksOnlyWhileALiveOneMayShareItsLine` | A later bound, and the right one. The wrong permit moves from 5 s after the neighbour's stop to 3 s after its login expires, since no record ends a login. Real drills were judged so already. No case shows a permit just before that expiry |
+| c03f561d, the excuse for a spare name | Much narrower: an old mint by another sign-in, or a mint's mere age, no longer excuses one. **But it is not a subset.** Within one sign-in, an undecided mint or a login under any other name now excuses too. And two overlapping mints that both got a spare name excuse each other, though the comment takes the other's name to have been checked. The other mint should have to end before this one ends |
+| e7d2645d, refused closes | Stricter. It demands `CONFLICT` exactly where the shell has the plain name, where any refusal or a success passed before, and adds a case and two assertions |
+
+### What was deleted
+
+Since 4906e8b1 one test class is gone: `MarkPaceTest`, replaced by `MarkWindowTest` with the gap named above. `WellnessTest` became `LeaseHealthTest`, and `NumberedTableTest` moved. de6c321d deletes the nested class `AcrossTheCommit`, and single cases.
+
+| Deleted | What stands in its place, in `LoginNamesTest` unless another is named |
+|---|---|
+| `LineTest.aStoppedLoginIsPermittedForFiveSecondsAtMost` | The opposite rule: `aFurtherSessionMustWorkForATokensLifetimeAtLeast` |
+| `aBarLastsUntilTheLinesLastStopIsAcknowledged`, `aLoginThatEndedBeforeItsNeighbourBeganBarsNothing` | `aStopRecordExcusesNoPermitForARevokedLogin`, `noLaterLoginMayTakeTheLineOfARevokedOneThatHasStopped` |
+| `aStopWhoseStartWasLostLeavesTheLineOpenToABar`, `anExecThatWasSentTwiceMayLeaveAShellBehind` | Nothing. They tested excuses for miscounts, which are gone |
+| `onceAShellHasOutlivedItsLoginAnyMarkOfItsPrincipalMayBarThatDevicesOlderShells` | `aStandingNameIsRetiredByAnyRevocationOfItsPrincipalButByNoLogout` |
+| `LogoutTest.aLogoutMakesNoLineCoarse`, `aCrowdedLineHidesALogoutOnlyUntilItIsEmpty` | The same, and `aLogoutIsFinalUnderASignInNameButNotBesideALiveLoginUnderAStandingOne` |
+| `LoginNamesTest.AcrossTheCommit`, three cases | Nothing. No load can span the commit of level 5 now |
