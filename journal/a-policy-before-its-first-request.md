@@ -15,10 +15,12 @@ Nearly all of that fell in the first second, on threads that answer devices.
 | 4906e8b1 | None. A fifth of the peak, with its steady state's sessions | 478, 311, 7 |
 | d361d123 | Each distinct pattern is compiled once. States are made with no lists or streams. A background thread works out patterns, Junos's and the index. From idle to the whole peak; four runs, with 8, 6, 5 and 8 threads | 161, 6, 8; 152, 7, 3; 391, 429, 24; 193, 14, 7 |
 | 9cf228f3 | That thread also compiles each whole role | 14, 18, 3 |
+| 3abdc517 | It holds no lock, and much else has changed | **284, 559, 148** |
 
-The last row is one run, and the changes of the second row were not measured apart. The server had had its policy for some seconds. A crowded server prepares nothing.
+The last two rows are one run each, so **the gain is not shown**, and the aim of 50 ms is missed. We did not find what the last run waited for. Nobody was told to wait in it.
+The changes of the second row were not measured apart. The server had had its policy for some seconds. A crowded server prepares nothing.
 
-**The worst second comes later**, from the sixth on, as shells add up while the optimizing compiler has yet to finish: 116 ms with no CPU withheld. The compiler takes seven seconds of CPU in the first six.
+**A second bad stretch may come later**, from the sixth on, as shells add up while the optimizing compiler has yet to finish: 116 ms with no CPU withheld. The compiler takes seven seconds of CPU in the first six.
 
 **A thread of low priority must hold no lock that others need.** The first version indexed the grants under the policy's lock. A lab on a machine with four times more threads running than CPUs then lost its lease once, and kept no logs.
 We did not prove that the lock was the cause, and a later lab there lost its lease without it. The thread now takes neither that lock nor a role's.
@@ -32,5 +34,7 @@ Any new estate made each of 26,000 shells work out its rights again, at about 15
 | Keep the looked-up user and device, and ask the policy again | Saves about half, by the profile. Not built |
 | Number the edits, and note each group's last | A server that foresees a change has two policies that have parted, whose numbers would collide |
 | **Stamp 64 slots of names with a new object at each edit** | Identity cannot collide. A shell keeps one `long`, and about one in thirteen is worked out needlessly |
+
+With the stamps it was 50 ms against 12 (3abdc517; 0.3 withheld; one run). In seven of the ten seconds it was under 20. The aim, within a fifth, is missed.
 
 An edit of a role, a principal or a device still voids every shell's rights, and any edit makes each device be found again.

@@ -61,13 +61,39 @@ All rows but the first ask the kernel how many connections are queued, and accep
 
 | Change | By itself |
 |---|---|
-| `Linux.call` is compiled by itself | In a loop of calls under a server's flags, 32 bytes for each became 0. The three earlier directives had missed that `Object`'s own constructor was too deep to inline |
+| `Linux.call` is compiled by itself | In a loop of calls under a server's flags, 32 bytes for each became 0, since `Object`'s own constructor had been too deep to inline. **In a real server it gained nothing:** 17 MB a second before, and 16 after. We do not know why |
 | A shell keeps its cached line and its records' shared fields | By the profile, at most 0.12 core. Not measured apart |
 | Records' replies leave a quarter at a time, and never all at once | A login's reply waits for 29 of a group of 100. Not measured apart |
 | The young generation is at least a quarter of the heap | See below |
 
 **The collector chased its goal.** A pause takes 9 to 11 ms however little it copies, and the goal is 10. So G1 shrank the young generation to its floor, and at 9cf228f3 paused 18 to 31 times in 10 s: 1.6 to 3.3% of the time.
 With the threads four fifths busy, each pause's queue outlasts it several times over. A run with a goal of 40 ms lost 12 CPUs to the host, refused 34,821 requests and says nothing. The output of two more, one with ZGC, was lost.
+
+## The peak afterwards
+
+Commit 3abdc517, which has other work on logins and the audit log too, on the same kind of machine. These are three loads in turn on one lab, so they are **not alternating runs**. No answer was wrong. The limit's column is from the run of 9cf228f3.
+
+| | 4906e8b1 | 3abdc517 | The limit |
+|---|---|---|---|
+| CPUs withheld | 0.2 | 0.2, 0.3, 0.1 | 0 |
+| Cores | 8.8 | 9.0, 8.6, 8.6 | 3.3 |
+| The device threads' | 5.25 | 4.84, 4.90, 4.92 | |
+| Cached command: p50, ms | 0.33 | 0.37, 0.36, 0.32 | 0.15 |
+| p99 | 39, with a profiler attached for a part | 15, 12, 7.2 | 0.9 |
+| Collections, as a share of the time | 1% | 0.9, 1.0, 0.7% | |
+
+So the device threads take 7% less, and the whole is where it was. The floor for the young generation undid the 1.6 to 3.3% of 9cf228f3, and no more.
+The device threads still leave 80 MB of garbage a second. About 170 bytes of each request are the system calls' and the header's, so the aim of 100 is missed. The audit log's threads now leave 92 MB.
+
+RADIUS took 10,000 logins a second and their records at 9cf228f3, with none dropped and 1.3 cores on its threads. But the shard's loop was full, so only 9,400 were redeemed in each measured second, after 400 ms at the median.
+
+## The storm
+
+`retransmit-storm.json --wan-rtt 80ms --seed 311411791` ran once at 3abdc517, alone on 32 CPUs, and **failed**. The host withheld 5.5 s of CPU in all. Its logs were not kept, so nothing was traced.
+
+- 6,672 mints and 75 probes were refused as `overloaded` with no fault to explain it. The examples are all at 100 to 101 s: five seconds into the flood of marks, and thirteen after a killed server was started again.
+- One good command of seven million was denied, by a server that had just been paused for 6 s. That is what known issue 24 describes.
+- No wrong permit was given. The last storm before had refused 12,856 and denied 21, under another seed. We did not try whether fewer device threads cost anything here.
 
 ## Against tac_plus-ng
 
