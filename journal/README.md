@@ -16,6 +16,7 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [What a lease may wait for](what-a-lease-may-wait-for.md)
 - [An idle server](an-idle-server.md)
 - [Views as flat pages](views-as-flat-pages.md)
+- [Patches on the wire](patches-on-the-wire.md)
 - [The baseline](baseline.md)
 - [The consensus library, and what we replaced in it](consensus-library.md)
 - [Who owns a token](token-ownership.md)
@@ -66,6 +67,8 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [Probes for a thousand servers, and a load for ten times the peak](probes-for-a-thousand-servers.md)
 - [One change, and only what it touches](one-change-and-what-it-touches.md)
 - [A start with less to do](a-start-with-less-to-do.md)
+- [Commands first at a start](commands-first-at-a-start.md)
+- [A restart storm on many machines](a-restart-storm-on-many-machines.md)
 - [The login path](login-path.md)
 - [A cheaper login](a-cheaper-login.md)
 - [The device path at the peak](the-device-path-at-the-peak.md)

@@ -55,7 +55,7 @@ Three starts each, side by side on a machine that withheld under 0.1% of its CPU
 
 **The aim is missed, and the first row's gain is far smaller than the profile promised.** Between the two commits, audit records got signed checkpoints. The first is signed at the start, which builds the very table for P-256 that remembering certificates had avoided: 0.1 s on its own thread, and its share of the compiler. Before that came, four starts took 0.75 (0.72 to 0.82), but in a lull and with no older build beside them.
 
-The run at ten times the data did not end in its seven minutes, since marks are saved at about 16,000 a second.
+The run at ten times the data did not end in its seven minutes, since a million marks take about a minute to save. So the aim of at most a fifth more is not shown.
 
 ## What stands in the way
 

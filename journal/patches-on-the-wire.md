@@ -32,11 +32,13 @@ The other shards still take deltas and images, since their logs must hold the sa
 The crowded figures are one run each, on a machine at a load above 100, and by different methods. The first is scaled from a run at 3,000 marks a second, and the second had the profiler on and includes 84 s of idling. The lone ones are one run each, side by side on a quiet machine that withheld under 0.1% of its CPU.
 
 **We expected the lone server to gain as much, and it gained a fifth.** We think that its optimizing compiler had already made hashing cheap, and that the rest is its snapshots, but did not profile it.
-An import's cost was not measured by itself.
+
+**An import gained nothing that we could measure.** For 45,000 devices a crowded server spent 0.92 and 1.04 CPU-seconds, and one of 0.6.0 spent 0.86 and 0.84, in two runs each. Over half of each is what a server that has just started spends idle. We think that receiving twice the bytes takes back what building the view saves.
+We had expected 1.8 s for 0.6.0, from a profile that included snapshots every 2 s. So imports should probably go back to deltas, for the reason below. We learnt this too late to change it.
 
 ## What it costs
 
-- **An import's bytes double**: once as chunks, and once as tables. The second half comes all at the switch. With 1,000 servers and 45,000 devices that is 8 GB from two members, or about 4 s at 1 GB a second each. A change that takes rights away makes the requests that it may hit wait that long. With deltas the same wait was the servers' own CPU, which grows with their machines. If it ever shows, servers must fetch pages from each other.
+- **An import's bytes double**: once as chunks, and once as tables. The second half comes all at the switch. With 1,000 servers and 45,000 devices that is 8 GB from two members, or 8 s at the [half a GB a second](a-restart-storm-on-many-machines.md) that each has reached. A change that takes rights away makes the requests that it may hit wait that long. With deltas the same wait was the servers' own CPU, which grows with their machines. If it ever shows, servers must fetch pages from each other.
 - A member holds each patch twice, plain and encoded, while it is in use: 45 MB for a whole view with a million marks.
 - The slots of `Touches` are now part of what members send.
 
