@@ -53,3 +53,10 @@ Since 4906e8b1 one test class is gone: `MarkPaceTest`, replaced by `MarkWindowTe
 | `onceAShellHasOutlivedItsLoginAnyMarkOfItsPrincipalMayBarThatDevicesOlderShells` | `aStandingNameIsRetiredByAnyRevocationOfItsPrincipalButByNoLogout` |
 | `LogoutTest.aLogoutMakesNoLineCoarse`, `aCrowdedLineHidesALogoutOnlyUntilItIsEmpty` | The same, and `aLogoutIsFinalUnderASignInNameButNotBesideALiveLoginUnderAStandingOne` |
 | `LoginNamesTest.AcrossTheCommit`, three cases | Nothing. No load can span the commit of level 5 now |
+
+## Two late fixes, by reading
+
+| Fix | Judgement |
+|---|---|
+| A lock ends a service's passwords, and a device's mark changes their names there | No path was found that revives a stopped shell, short of a restore that lacks the mark. Its two changed assertions are stricter. It costs good logins: a lock of a device group gives every service another name on each of those devices, and nothing lists those names |
+| A restore removes the grants that a lost `deny_always` limited | Without such a rule, the removals and their order are as before. As it was read, two paths still lifted one: a later change in the same replay that gives a grant or joins the group, and a veto whose group has no member yet. The first was then fixed, and that was read too: a veto stays lost for the rest of the replay, even if it is made again, which only denies. The second is in known issue 64 |
