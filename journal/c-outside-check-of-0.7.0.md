@@ -67,4 +67,4 @@ The features' checks ran on the builds of their first hour, and no round ran on 
 ## The drill's checker
 
 Most of its own tests had gone by the rules of level 4, since a scripted session had no standing name unless it asked for one. With those rules removed, all but eight passed under the rules in use. Those eight were about counting shells.
-Seven went, with one more of that kind that passed by chance, and one now waits for the login's expiry.
+Seven went, with one more of that kind that passed by chance, and one now waits for the login's expiry. So did three cases of a load across the commit of level 5, which makes eleven deleted.
