@@ -40,12 +40,26 @@ public final class NameRules {
   /** The name under which only the tokens of this one's sign-in work on its device. */
   public LoginName signInName(Minted token) {
     if (ServiceRules.isAPasswords(token.signIn(), view.estate())) {
-      return LoginName.ofPassword(token.signIn().principal(), token.signIn().keySerial());
+      return passwordName(token.signIn().principal(), token.signIn().keySerial(), token.device());
     }
     LoginName name =
         LoginName.ofSignIn(
             token.signIn(), token.device(), retirements.salt().on(signInNameIndex(token)));
     return token.signIn().isForAnEmergency() ? name.forAnEmergency() : name;
+  }
+
+  /** A service's password has one name on all devices, but for those that a mark has reached. */
+  public LoginName passwordName(String service, long serial, String device) {
+    long index = markedAt(device);
+    return index == 0
+        ? LoginName.ofPassword(service, serial)
+        : LoginName.ofPassword(service, serial, retirements.salt().on(index));
+  }
+
+  /** The newest mark on the device, or on an earlier record of one of its boxes; or 0. */
+  private long markedAt(String device) {
+    Retirement retirement = retirements.ofDevice(device);
+    return Math.max(retirement.retaggedAt(), retirement.boxSweptAt());
   }
 
   /**
@@ -240,7 +254,10 @@ public final class NameRules {
       return true;
     }
     if (LoginName.isSignInTag(line.number())) {
-      return signInNameRetiredAt(token) > redeemedAt;
+      // Unlike a sign-in's, a password's name is the same under two records of one box.
+      return signInNameRetiredAt(token) > redeemedAt
+          || (ServiceRules.isAPasswords(token.signIn(), view.estate())
+              && retirements.ofDevice(token.device()).retaggedAt() > redeemedAt);
     }
     if (line.number() != 0 && mayBeOnAnothersPort(token, line)) {
       return true;

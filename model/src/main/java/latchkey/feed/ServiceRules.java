@@ -9,12 +9,12 @@ import latchkey.model.estate.Estate;
 import latchkey.model.marks.Mark;
 import latchkey.model.marks.Minted;
 import latchkey.model.marks.Subject;
-import latchkey.model.names.LoginName;
 import latchkey.model.platforms.Line;
 
 /**
- * A service's password is one long sign-in, with the password's own serial and a name that never
- * changes. Its next login would revive a revoked shell, so a revocation ends the password too.
+ * A service's password is one long sign-in, with the password's own serial and a name that only a
+ * mark on the device changes. Its next login would revive a revoked shell, so any other revocation
+ * or lock ends the password too.
  */
 public final class ServiceRules {
   private ServiceRules() {}
@@ -33,18 +33,22 @@ public final class ServiceRules {
   public static boolean hasAPasswordsName(Line line, View view) {
     return passwordsOf(line.user(), view.estate()).stream()
         .filter(it -> !view.marks().isRevokedForGood(Subject.key(line.user(), it.serial())))
-        .anyMatch(it -> LoginName.ofPassword(line.user(), it.serial()).equals(line.loginName()));
+        .anyMatch(
+            it ->
+                view.names()
+                    .passwordName(line.user(), it.serial(), line.device())
+                    .equals(line.loginName()));
   }
 
-  /** These marks, and a revocation of each password that one of their revocations may hit. */
+  /** These marks, and a revocation of each password that one of them may hit. */
   static List<Mark> withTheirPasswords(List<Mark> marks, Estate estate) {
     var more = new ArrayList<Mark>();
     for (Mark mark : marks) {
       Subject subject = mark.subject();
-      if (mark.kind() == Mark.Kind.REVOKE) {
+      if (mark.kind().revokes()) {
         for (JobKey.Stored password : passwordsOf(subject.principal(), estate)) {
           Mark ofIt = Mark.revoke(Subject.key(subject.principal(), password.serial()));
-          if (mayHit(subject, password) && !more.contains(ofIt)) {
+          if (mayHit(subject, password) && !mark.equals(ofIt) && !more.contains(ofIt)) {
             more.add(ofIt);
           }
         }
@@ -60,7 +64,7 @@ public final class ServiceRules {
   private static boolean mayHit(Subject subject, JobKey.Stored password) {
     return switch (subject.kind()) {
       case PRINCIPAL -> true;
-      case SIGN_IN -> subject.serial() == password.serial();
+      case KEY, SIGN_IN -> subject.serial() == password.serial();
       case TOKEN ->
           new Minted(
                   signInBy(subject.principal(), password, 0, 0),
@@ -68,7 +72,7 @@ public final class ServiceRules {
                   subject.serial(),
                   0)
               .namesItsSignIn();
-      case KEY, DEVICE -> false;
+      case DEVICE -> false;
     };
   }
 

@@ -78,7 +78,10 @@ class ServicesIT {
       settle("latchkey lock rancid");
       logIn("next.password", "west-ios-0", "no (locked)");
       settle("latchkey unlock rancid");
-      assertThat(backUpWith("next.password")).contains("hostname router");
+      logIn(
+          "next.password",
+          "west-ios-0",
+          "no (A revocation or a lock has ended this password. Ask an admin for a new one.)");
       assertThat(station.succeed("latchkey audit --user rancid --event redeem"))
           .contains(linesOf("next.password").getFirst(), "locked")
           .doesNotContain(linesOf("next.password").getLast());

@@ -3,6 +3,7 @@ package latchkey.simulation;
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.ACCEPTED;
 import static latchkey.simulation.world.Outcome.BAD_CREDENTIALS;
+import static latchkey.simulation.world.Outcome.BARRED;
 import static latchkey.simulation.world.Outcome.CONFLICT;
 import static latchkey.simulation.world.Outcome.KEY_EXPIRED;
 import static latchkey.simulation.world.Outcome.LOCKED;
@@ -21,9 +22,11 @@ import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import latchkey.feed.ServiceRules;
+import latchkey.model.Prefix;
 import latchkey.model.credentials.JobKey;
 import latchkey.model.credentials.SignIn;
 import latchkey.model.estate.Device;
@@ -117,7 +120,7 @@ class ServicesTest {
   }
 
   @Test
-  void aLockRefusesItUntilTheUnlock() {
+  void aLockEndsItsPasswordsSoThatNoLoginRevivesAShell() {
     give(first);
     Visit old = open(first);
 
@@ -127,8 +130,83 @@ class ServicesTest {
 
     west.unlock(Subject.principal(Poller.NAME), lock);
     world.runFor(ofSeconds(2));
+    assertThat(List.of(logIn(first, SWITCH), poller.run(server, old).await()))
+        .containsOnly(REVOKED);
+    give(second);
+    assertThat(poller.run(server, open(second)).await()).isEqualTo(PERMITTED);
     assertThat(poller.run(server, old).await()).isEqualTo(REVOKED);
-    assertThat(poller.run(server, open(first)).await()).isEqualTo(PERMITTED);
+  }
+
+  @Test
+  void aLockOnOnePasswordEndsItAndSparesTheOther() {
+    give(first, second);
+    Visit old = open(first);
+
+    west.unlock(first.secret().subject(), west.lock(first.secret().subject()));
+    world.runFor(ofSeconds(2));
+
+    assertThat(List.of(logIn(first, SWITCH), poller.run(server, old).await()))
+        .containsOnly(REVOKED);
+    assertThat(poller.run(server, open(second)).await()).isEqualTo(PERMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachMarkOnADeviceGivesAPasswordAnotherNameThere(boolean isALock) {
+    give(first);
+    for (Platform platform : List.of(Platform.IOS, Platform.NXOS, Platform.LINUX)) {
+      Device device = Population.device(WEST, platform);
+      Subject subject = Subject.device(device.name());
+      assertThat(logIn(first, device)).isEqualTo(ACCEPTED);
+      var stopped = new ArrayList<>(List.of(poller.visits.getLast()));
+      for (int round = 0; round < 2; round++) {
+        if (isALock) {
+          west.unlock(subject, west.lock(subject));
+          world.runFor(ofSeconds(2));
+        } else {
+          revoke(subject);
+        }
+        for (Visit old : stopped) {
+          assertThat(poller.logIn(server, first, device, old.caller()).login().await())
+              .isEqualTo(BARRED);
+        }
+
+        var renamed = new Caller(poller.advised().textOn(platform), "tty1", HOME);
+        assertThat(poller.exec(server, device, renamed).await().isYes())
+            .isEqualTo(platform.looksUpBeforeLogin());
+        Visit next = poller.logIn(server, first, device, renamed);
+        next.login().awaitYes();
+        assertThat(poller.run(server, next).await()).isEqualTo(PERMITTED);
+        stopped.forEach(old -> assertThat(poller.run(server, old).await().isYes()).isFalse());
+        stopped.add(next);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMarkOnADeviceFollowsItsBoxToAnotherRecord(boolean markedFirst) {
+    give(first);
+    Visit old = open(first);
+    Device renamed = Population.device("renamed", SWITCH.prefix(), WEST, Platform.NXOS);
+    Device moved = Population.device(SWITCH.name(), Prefix.parse("10.9.9.9"), WEST, Platform.NXOS);
+    if (markedFirst) {
+      revoke(Subject.device(SWITCH.name()));
+    }
+    assertThat(west.apply(new Edit.PutDevice(moved), new Edit.PutDevice(renamed))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    if (!markedFirst) {
+      assertThat(logIn(first, renamed)).isEqualTo(ACCEPTED);
+      revoke(Subject.device(SWITCH.name()));
+    }
+
+    assertThat(poller.run(server, old).await().isYes()).isFalse();
+    assertThat(logIn(first, renamed)).isEqualTo(BARRED);
+    poller
+        .logIn(server, first, renamed, new Caller(poller.advised().text(), "tty1", HOME))
+        .login()
+        .awaitYes();
+    assertThat(poller.run(server, old).await().isYes()).isFalse();
   }
 
   @Test

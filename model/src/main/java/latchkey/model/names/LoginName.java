@@ -54,9 +54,15 @@ public record LoginName(String principal, long number) {
     return new LoginName(signIn.principal(), Tags.ofSignIn(Digest.of(hashed).high()));
   }
 
-  /** The name of a service's password, on every device and for as long as that lasts. */
+  /** The name of a service's password, on every device that no mark has reached. */
   public static LoginName ofPassword(String service, long serial) {
     return new LoginName(service, Tags.ofSignIn(Digest.of("password " + serial).high()));
+  }
+
+  /** The same, on a device that was marked at this index. */
+  public static LoginName ofPassword(String service, long serial, long index) {
+    return new LoginName(
+        service, Tags.ofSignIn(Digest.of("password " + serial + " " + index).high()));
   }
 
   /** The name that all of the principal's sign-ins share after a retirement at this index. */

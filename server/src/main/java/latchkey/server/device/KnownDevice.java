@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.credentials.Token;
+import latchkey.model.estate.Account;
 import latchkey.model.estate.Device;
 import latchkey.model.estate.Estate;
 import latchkey.model.names.Abbreviations;
@@ -88,12 +89,25 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
   /** What the user is told, which for a name that is out of use includes the one to use. */
   String explain(Refusal refusal, Asker asker, Redemption redemption) {
     if (refusal != Refusal.BARRED || redemption.freeNumber() == asker.line().number()) {
-      return refusal.message();
+      return messageOf(refusal, asker);
     }
     var free = new LoginName(asker.line().user(), redemption.freeNumber());
-    return refusal.message()
+    return messageOf(refusal, asker)
         + " Log in as "
         + Abbreviations.shown(free, device.platform(), broker.view().estate());
+  }
+
+  /** A service can neither sign in again nor get a token. */
+  private String messageOf(Refusal refusal, Asker asker) {
+    Account account = broker.view().estate().accounts().get(asker.line().user());
+    if (account == null || !account.isAService()) {
+      return refusal.message();
+    }
+    return switch (refusal) {
+      case REVOKED -> "A revocation or a lock has ended this password. Ask an admin for a new one.";
+      case BARRED -> "A revocation or a lock of this device has retired this name here.";
+      default -> refusal.message();
+    };
   }
 
   /** Completes once the record is kept. */

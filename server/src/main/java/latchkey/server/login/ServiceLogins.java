@@ -11,6 +11,8 @@ import latchkey.model.credentials.ServicePassword;
 import latchkey.model.credentials.SignIn;
 import latchkey.model.credentials.Token;
 import latchkey.model.estate.Account;
+import latchkey.model.names.LoginName;
+import latchkey.model.platforms.Line;
 import latchkey.server.Core;
 import latchkey.server.decide.Asker;
 import latchkey.store.tokens.Redemption;
@@ -82,6 +84,17 @@ public record ServiceLogins(Core core, Mints mints, Logins logins) {
     return core.failingAfter(deadlineMs - core.loop.monotonicMs(), Refusal.NO_STORE, minted);
   }
 
+  /** On a device that was marked the shard decides, and tells the name that works there. */
+  private static boolean mayBeItsName(ServicePassword password, Line line, Knowledge known) {
+    LoginName first = password.loginName();
+    LoginName current =
+        known
+            .forLogins()
+            .names()
+            .passwordName(password.service(), password.stored().serial(), line.device());
+    return first.equals(current) ? first.equals(line.loginName()) : line.loginName().isOfASignIn();
+  }
+
   private SignIn signIn(Asker asker, ServicePassword password) {
     Knowledge known = core.knowledge();
     String service = password.service();
@@ -89,9 +102,7 @@ public record ServiceLogins(Core core, Mints mints, Logins logins) {
       throw new Refused(Refusal.NO_LEASE);
     }
     Account account = known.estate().accounts().get(service);
-    if (account == null
-        || !account.isAService()
-        || !password.loginName().equals(asker.line().loginName())) {
+    if (account == null || !account.isAService() || !mayBeItsName(password, asker.line(), known)) {
       throw new Refused(Refusal.BAD_CREDENTIALS);
     }
     JobKey.Stored stored =

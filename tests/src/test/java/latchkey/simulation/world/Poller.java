@@ -11,6 +11,7 @@ import latchkey.model.credentials.Token;
 import latchkey.model.estate.Device;
 import latchkey.model.estate.Edit;
 import latchkey.model.estate.Principal;
+import latchkey.model.names.LoginName;
 import latchkey.server.login.Logins;
 import latchkey.tacacs.Caller;
 
@@ -37,6 +38,7 @@ public final class Poller {
   public final List<Command> commands = new ArrayList<>();
   private final World world;
   private final History history = new History();
+  private long advisedNumber;
 
   public Poller(World world) {
     this.world = world;
@@ -74,9 +76,17 @@ public final class Poller {
             box.nextSource(),
             caller,
             (broker, asker) -> broker.serviceLogins().logIn(asker, typed, id, Logins.Offer.NOTHING),
-            answer -> answer.refusal().map(Outcome::of).orElse(Outcome.ACCEPTED));
+            answer -> {
+              advisedNumber = answer.freeNumber();
+              return answer.refusal().map(Outcome::of).orElse(Outcome.ACCEPTED);
+            });
     visits.add(new Visit(password, box, caller, login));
     return visits.getLast();
+  }
+
+  /** The name that the last answer to a login gave. */
+  public LoginName advised() {
+    return new LoginName(NAME, advisedNumber);
   }
 
   /** On Linux it is a look-up. */
