@@ -25,11 +25,11 @@ The second passed, with 4 sign-ins by key, 6 requests to extend, and 530 emergen
 - `revoke` ends an engineer's emergency sign-ins, but the key signs in again, as a password does. A lock or the key's removal keeps them out.
 - `logout` cannot be saved in a cut. A local lock can.
 - Hardware keys were tested with signatures that our own code made and OpenSSH verified, and not with a device.
-- While notices wait for the view, a RADIUS login under the plain name can be denied to an engineer who has only emergency grants on that device. It was found by reading `Foresight`, and has not been seen.
 
 ## What went wrong on the way
 
 - A restore's replay would have kept an SSH key or an alias that a later edit had removed. It now drops them.
+- While notices waited for the view, a RADIUS login under the plain name was denied to an engineer who had only emergency grants. The token now says which grants count.
 - Linux shells of an emergency sign-in were denied, since the look-up before a login did not know the new names.
 - `latchkey login` reported a distant region's refusal in place of the near one's `stale`.
 - A model tester, working from the manual alone, found that `status` refused an emergency sign-in, and that `whoami` listed rights which such a sign-in lacks.

@@ -1,6 +1,7 @@
 package latchkey.simulation;
 
 import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Outcome.ACCEPTED;
 import static latchkey.simulation.world.Outcome.BARRED;
 import static latchkey.simulation.world.Outcome.DEVICE_LOCKED;
 import static latchkey.simulation.world.Outcome.LOCKED;
@@ -9,6 +10,7 @@ import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.REVOKED;
 import static latchkey.simulation.world.Outcome.RULE;
 import static latchkey.simulation.world.Outcome.SAVED;
+import static latchkey.simulation.world.Population.ALICE;
 import static latchkey.simulation.world.Population.BACKUP;
 import static latchkey.simulation.world.Population.DEPLOY;
 import static latchkey.simulation.world.Population.GRANT;
@@ -43,6 +45,7 @@ import latchkey.simulation.world.Box;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Drainage;
 import latchkey.simulation.world.Member;
+import latchkey.simulation.world.OnCall;
 import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Recovery;
@@ -492,6 +495,22 @@ class MarksAheadTest {
     world.directory().get(WEST.number()).kill();
     WEST.others()
         .forEach(far -> world.network().setBulkRate(far.number(), WEST.number(), BYTES_PER_MS));
+  }
+
+  @Test
+  void anEmergencysTokenNeedsNoOrdinaryRoleUnderThePlainName() {
+    assertThat(west.apply(OnCall.edits().toArray(Edit[]::new))).isEqualTo(SAVED);
+    assertThat(west.apply(new Edit.RemoveGrant(Population.GRANT.name()))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    healAfter(() -> east.lock(Subject.principal(BACKUP)));
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(5));
+
+    var signedIn = new OnCall().signIn(west.server(), ALICE).awaitYes();
+    Shell shell = west.connectAs(ALICE, signedIn, Population.device(WEST, Platform.JUNOS));
+
+    assertThat(shell.login().redeemOverRadiusAt(west.server()).await()).isEqualTo(ACCEPTED);
+    assertStillBehind();
   }
 
   private void takeAway() {

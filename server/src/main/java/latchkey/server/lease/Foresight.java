@@ -217,13 +217,17 @@ public final class Foresight {
    * key and the attributes of the reply go by the view that ended the doubt.
    */
   public CompletableFuture<StoreCommand.Redeem> vet(
-      Line line, Supplier<StoreCommand.Redeem> redeem, StoreClient shard, long deadlineMs) {
+      Line line,
+      boolean inAnEmergency,
+      Supplier<StoreCommand.Redeem> redeem,
+      StoreClient shard,
+      long deadlineMs) {
     return outwaitDoubts(line.user(), line.device(), deadlineMs - DECISION_MS)
-        .thenCompose(_ -> vetNow(redeem.get(), shard, deadlineMs));
+        .thenCompose(_ -> vetNow(redeem.get(), inAnEmergency, shard, deadlineMs));
   }
 
   private CompletableFuture<StoreCommand.Redeem> vetNow(
-      StoreCommand.Redeem redeem, StoreClient shard, long deadlineMs) {
+      StoreCommand.Redeem redeem, boolean inAnEmergency, StoreClient shard, long deadlineMs) {
     Knowledge known = knowledge.get();
     Outlook outlook = known.outlook();
     Line line = redeem.line();
@@ -236,7 +240,8 @@ public final class Foresight {
     if (outlook.isEmpty()) {
       return completedFuture(redeem);
     }
-    if (lacksARole(line.user(), line.device(), redeem.occasion(lease.timeMs()))) {
+    if (lacksARole(
+        line.user(), line.device(), redeem.occasion(lease.timeMs()).inAnEmergency(inAnEmergency))) {
       return completedFuture(redeem.forbidden(Refusal.NO_ROLE));
     }
     if (!outlook.concerns(line, known.view())) {

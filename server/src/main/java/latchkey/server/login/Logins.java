@@ -243,7 +243,7 @@ public final class Logins {
                                       core.distantLocks.atTheHomeOf(line).against(line))));
           long deadlineMs = startMs + Core.DEVICE_PATIENCE_MS;
           return core.foresight
-              .vet(line, redeem, shard, deadlineMs)
+              .vet(line, token.isForAnEmergency(), redeem, shard, deadlineMs)
               .thenCompose(vetted -> decide(vetted, shard, startMs, deadlineMs));
         });
   }
