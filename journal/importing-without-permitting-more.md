@@ -60,6 +60,6 @@ Until now a new grant or a joined group could only give. Five places relied on t
 
 The narrow key (this group on that group) is wrong: one change moves a device into a group, which takes nothing and so has no key, and the next vetoes that group. A server that lacks both would not know that the device is in it. `LossesTest` and `OutlinesTest` draw such histories.
 
-Still open: a restore from an old backup loses a veto that was added since, as it loses any new record. And it still removes a doubted grant whose role both permits and vetoes, which lifts that veto from the user's other roles.
+A restore at first lost two kinds of veto: one that only a late witness or an override's lost change had, and one in a doubted grant whose role also permits. Its vocabulary is locks and removals, so it now removes every grant that gives the veto's principals anything. Locking them instead could lock every admin. Sending the veto itself would be exact, but needs a new part in a witness's late denials. The price is that a lost veto for `"*"` removes all grants until an admin applies them again. Still open: a veto whose records are lost, or that an outline left out.
 
 Vetoes are sorted to the front of their role, so that all code which reads rules in order stays right without knowing of them.

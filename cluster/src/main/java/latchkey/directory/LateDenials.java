@@ -23,6 +23,7 @@ import latchkey.model.estate.Account;
 import latchkey.model.estate.Edit;
 import latchkey.model.estate.Estate;
 import latchkey.model.estate.FormerNames;
+import latchkey.model.estate.LostVetoes;
 import latchkey.model.marks.Mark;
 import latchkey.model.marks.Marks;
 import latchkey.model.marks.Subject;
@@ -320,12 +321,14 @@ record LateDenials(
   }
 
   private List<Edit> removalsFrom(Estate estate) {
+    List<String> doubted =
+        grants.stream()
+            .filter(late -> !late.equals(Known.grant(late.name(), estate)))
+            .map(Known::name)
+            .toList();
     return Stream.<Edit>concat(
             removedAccounts.stream().map(Edit.RemovePrincipal::new),
-            grants.stream()
-                .filter(late -> !late.equals(Known.grant(late.name(), estate)))
-                .filter(late -> !estate.policy().onlyTakes(late.name()))
-                .map(late -> new Edit.RemoveGrant(late.name())))
+            LostVetoes.withDependants(doubted, estate).stream().map(Edit.RemoveGrant::new))
         .filter(estate::differs)
         .toList();
   }

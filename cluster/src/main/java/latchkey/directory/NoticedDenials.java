@@ -86,7 +86,10 @@ public record NoticedDenials(Knowledge late) {
         accounts,
         accounts.stream().filter(it -> it.hash().isEmpty()).map(Known::name).toList(),
         Stream.of(moved.stream(), networks, unseen).flatMap(it -> it).distinct().toList(),
-        changed(restore.grants(), Known::grant, touched::hasGrant),
+        restore.withThoseUnderLostVetoes(
+            changed(restore.grants(), Known::grant, touched::hasGrant),
+            late.estate(),
+            touched::hasGrant),
         edited(restore, touched),
         boxes.distinct().toList(),
         true,

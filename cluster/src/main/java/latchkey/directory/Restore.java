@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import latchkey.feed.Eras;
@@ -16,6 +18,7 @@ import latchkey.model.estate.Account;
 import latchkey.model.estate.Estate;
 import latchkey.model.estate.Lineage;
 import latchkey.model.estate.Lineages;
+import latchkey.model.estate.LostVetoes;
 import latchkey.model.estate.Principal;
 import latchkey.model.marks.Mark;
 import latchkey.model.marks.Marks;
@@ -245,10 +248,13 @@ public record Restore(
             .map(Known::name)
             .toList(),
         lostMoves.stream().map(origin -> origin.from().place().name()).distinct().toList(),
-        grants.stream()
-            .filter(known -> !known.equals(Known.grant(known.name(), estate)))
-            .map(known -> Known.grant(known.name(), estate))
-            .toList(),
+        withThoseUnderLostVetoes(
+            grants.stream()
+                .filter(known -> !known.equals(Known.grant(known.name(), estate)))
+                .map(known -> Known.grant(known.name(), estate))
+                .toList(),
+            estate,
+            _ -> true),
         devices.stream().flatMap(new DevicePrints(late)::notAmong).toList(),
         lostMoves.stream().map(Lineage.Origin::boxes).distinct().toList(),
         false,
@@ -267,6 +273,24 @@ public record Restore(
             ? Optional.of(
                 LateDenials.Exact.of(marks, since, retiredAfter(since, late.retirements()), estate))
             : Optional.empty());
+  }
+
+  /**
+   * A hash cannot tell the directory of a veto that it lacks. So the grants that such a veto limits
+   * are told as if the witness had removed them.
+   */
+  List<Known> withThoseUnderLostVetoes(List<Known> changed, Estate late, Predicate<String> among) {
+    Set<Known> restored = Set.copyOf(grants);
+    List<Grant> lost =
+        late.policy().grants().values().stream()
+            .filter(it -> LostVetoes.hasVetoes(it, late) && among.test(it.name()))
+            .filter(it -> !it.lacksApproval() && !restored.contains(Known.grant(it.name(), late)))
+            .toList();
+    Set<String> under = LostVetoes.grantsUnder(lost, late);
+    return Stream.concat(
+            changed.stream().filter(it -> !under.contains(it.name())),
+            under.stream().map(name -> new Known(name, Optional.empty())))
+        .toList();
   }
 
   private static long hashOf(Lineage.Origin move) {

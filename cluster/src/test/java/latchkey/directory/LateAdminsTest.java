@@ -46,6 +46,9 @@ class LateAdminsTest {
   private static final String LONG_NAME = "x".repeat(50);
   private static final Role NIGHT = new Role("night", 15, List.of(new Role.Rule(true, "show .*")));
 
+  private static final Edit NEVER_RELOAD =
+      new Edit.PutRole(new Role("never", 0, List.of(Role.Rule.veto("reload"))));
+
   private final Mirror lost = new Mirror();
   private DirectoryState state = new DirectoryState();
 
@@ -55,6 +58,56 @@ class LateAdminsTest {
 
     assertThat(handOver(lose(engineer("ann", 2)))).containsExactly("take admin principal:ann");
     assertThat(admins()).containsExactly(engineer("ann", 2));
+  }
+
+  @Test
+  void aVetoThatOnlyTheWitnessHasTakesTheGrantsThatItLimits() throws IOException {
+    overrideAfter(NEVER_RELOAD);
+
+    assertThat(handOver(lose(grantTo("noc", "never")))).containsExactly("remove grant:noc-all");
+  }
+
+  @Test
+  void soDoesOneThatIsRemovedWithItsRolesPermits() throws IOException {
+    var mixed = new Role("never", 1, List.of(Role.Rule.veto("reload"), new Role.Rule(true, "x")));
+    overrideAfter(new Edit.PutRole(mixed), grantTo("noc", "never"));
+
+    assertThat(handOver(lose(new Edit.PutRole(new Role("never", 0, List.of())))))
+        .containsExactly("remove grant:noc-never", "remove grant:noc-all");
+  }
+
+  @Test
+  void aGrantThatOnlyVetoesIsNeverRemoved() throws IOException {
+    overrideAfter(NEVER_RELOAD, grantTo("noc", "never"));
+
+    assertThat(handOver(lose(new Edit.RemoveGrant("noc-never")))).isEmpty();
+  }
+
+  @Test
+  void aVetoThatBothHaveTakesNothing() throws IOException {
+    overrideAfter(NEVER_RELOAD, grantTo("noc", "never"));
+
+    assertThat(handOver(lose(new Edit.RemoveGrant("lab-all"))))
+        .containsExactly("remove grant:lab-all");
+  }
+
+  /** Two groups with a member each may run anything, before these edits. */
+  private void overrideAfter(Edit... edits) {
+    state.apply(new DirectoryCommand.Found(job("first", 1), Level.NEWEST));
+    Stream<Edit> usual =
+        Stream.of(
+            new Edit.PutRole(new Role("all", 15, List.of(new Role.Rule(true, ".*")))),
+            new Edit.PutPrincipal(new Principal("n", Principal.Kind.JOB, List.of("noc"), false)),
+            new Edit.PutPrincipal(new Principal("l", Principal.Kind.JOB, List.of("lab"), false)),
+            grantTo("noc", "all"),
+            grantTo("lab", "all"));
+    state.mirror().step(new Delta.Edited(Stream.concat(usual, Stream.of(edits)).toList()));
+    lost.jumpTo(state.mirror().view());
+    state.enterEra(1);
+  }
+
+  private static Edit grantTo(String group, String role) {
+    return new Edit.PutGrant(new Grant(group + "-" + role, List.of(group), List.of("*"), role));
   }
 
   @Test

@@ -3,6 +3,7 @@ package latchkey.restore;
 import static latchkey.restore.LaterRecords.field;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import latchkey.model.estate.Account;
 import latchkey.model.estate.Device;
 import latchkey.model.estate.Edit;
 import latchkey.model.estate.Estate;
+import latchkey.model.estate.LostVetoes;
 import latchkey.model.marks.BoxLocks;
 import latchkey.model.marks.Mark;
 import latchkey.model.marks.Marks;
@@ -31,6 +33,7 @@ import latchkey.model.names.Retirement;
 import latchkey.model.policy.Authority;
 import latchkey.model.policy.Grant;
 import latchkey.model.policy.Need;
+import latchkey.model.policy.Role;
 import latchkey.server.api.RecordedEdits;
 import latchkey.server.api.RecordedEdits.Recorded;
 import latchkey.wire.Feature;
@@ -51,6 +54,10 @@ public final class Replay {
   /** An import can bring thousands of these, which must not bury the others. */
   private final Set<String> lackingSecrets = new LinkedHashSet<>();
 
+  /** Those that have vetoes in any record so far, whether or not that could be made. */
+  private final Set<String> vetoingRoles = new LinkedHashSet<>();
+
+  private final Set<Grant> lostVetoes = new LinkedHashSet<>();
   private final List<Prefix> lostAddresses = new ArrayList<>();
 
   public Replay(Mirror mirror, LockOrigins origins, RecordedEdits planner) {
@@ -195,10 +202,15 @@ public final class Replay {
     change.edits().forEach(this::allowForSecrets);
     List<Recorded> edits =
         change.edits().stream().flatMap(edit -> Recorded.of(edit).stream()).toList();
+    edits.stream()
+        .filter(it -> it.kind() == RecordKind.ROLE && it.hasVetoes())
+        .forEach(it -> vetoingRoles.add(it.name()));
     if (change.isFromAnEarlierEra()) {
       edits.stream().filter(this::differs).forEach(this::denyInstead);
     } else {
       edit(edits);
+      // What this change gives may be limited by a veto that an earlier one could not make.
+      removeUnderLostVetoes();
       for (Map<String, String> order : change.drains()) {
         notes.add(
             "The %s of %s is lost. Run it again if it is still wanted."
@@ -336,9 +348,33 @@ public final class Replay {
               .filter(device -> device.platform().label().equals(name))
               .forEach(device -> lock(Subject.device(device.name()), "its platform is an old one"));
       case UPSTREAM -> lockDevicesOf(name);
-      case GRANT -> removeGrants(grant -> grant.name().equals(name));
-      case ROLE -> removeGrants(grant -> grant.role().equals(name));
+      case GRANT -> {
+        removeUnder(record.holders().filter(it -> mayVeto(it.role())).stream().toList());
+        removeGrants(grant -> grant.name().equals(name));
+      }
+      case ROLE -> {
+        if (record.hasVetoes()) {
+          removeUnder(grants(grant -> grant.role().equals(name)));
+        }
+        removeGrants(grant -> grant.role().equals(name));
+      }
     }
+  }
+
+  private boolean mayVeto(String role) {
+    Role stored = mirror.view().estate().policy().roles().get(role);
+    return vetoingRoles.contains(role) || (stored != null && stored.hasVetoes());
+  }
+
+  private void removeUnder(List<Grant> more) {
+    lostVetoes.addAll(more);
+    removeUnderLostVetoes();
+  }
+
+  private void removeUnderLostVetoes() {
+    remove(
+        LostVetoes.grantsUnder(List.copyOf(lostVetoes), mirror.view().estate()),
+        "a deny_always that limited it is lost");
   }
 
   private void lockDevicesOf(String upstream) {
@@ -372,11 +408,20 @@ public final class Replay {
   }
 
   private void removeGrants(Predicate<Grant> which) {
-    for (Grant grant : mirror.view().estate().policy().grants().values()) {
-      if (which.test(grant) && !mirror.view().estate().policy().onlyTakes(grant.name())) {
-        mirror.step(new Delta.Edited(List.of(new Edit.RemoveGrant(grant.name()))));
-        notes.add("Grant " + grant.name() + " is removed, because it or its role is an old one.");
-      }
+    Estate estate = mirror.view().estate();
+    List<Grant> doubted = grants(which.and(it -> !estate.policy().onlyTakes(it.name())));
+    remove(doubted.stream().map(Grant::name).toList(), "it or its role is an old one");
+    removeUnder(doubted.stream().filter(it -> LostVetoes.hasVetoes(it, estate)).toList());
+  }
+
+  private List<Grant> grants(Predicate<Grant> which) {
+    return mirror.view().estate().policy().grants().values().stream().filter(which).toList();
+  }
+
+  private void remove(Collection<String> grants, String why) {
+    for (String grant : grants) {
+      mirror.step(new Delta.Edited(List.of(new Edit.RemoveGrant(grant))));
+      notes.add("Grant " + grant + " is removed, because " + why + ".");
     }
   }
 

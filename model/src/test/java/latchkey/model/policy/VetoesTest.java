@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import latchkey.model.Prefix;
 import latchkey.model.estate.Device;
@@ -75,12 +76,39 @@ class VetoesTest {
         .noneMatch(exact::permits);
   }
 
+  @Test
+  void aRoleOfVetoesAloneBindsInAnEmergencyToo() {
+    Rights rights = requireNonNull(rights(Occasion.at(0).inAnEmergency(true), FULL, NEVER));
+
+    assertThat(rights.permits("reload")).isFalse();
+    assertThat(rights.permits("show clock")).isTrue();
+    assertThat(rights(Occasion.at(0).inAnEmergency(true), NEVER)).isNull();
+  }
+
   private static @Nullable Rights rights(Role... held) {
+    return rights(Occasion.at(0), held);
+  }
+
+  /** In an emergency, only the grants of roles that permit are marked for it. */
+  private static @Nullable Rights rights(Occasion occasion, Role... held) {
     var roles = new TreeMap<String, Role>();
     var grants = new TreeMap<String, Grant>();
     for (Role role : held) {
       roles.put(role.name(), role);
-      grants.put(role.name(), new Grant(role.name(), List.of("*"), List.of("*"), role.name()));
+      grants.put(
+          role.name(),
+          new Grant(
+              role.name(),
+              List.of("*"),
+              List.of("*"),
+              role.name(),
+              List.of(),
+              List.of(),
+              List.of(),
+              Conditions.NONE,
+              Optional.empty(),
+              Optional.empty(),
+              occasion.emergency() && !role.onlyDenies()));
     }
     var router =
         new Device(
@@ -94,6 +122,6 @@ class VetoesTest {
             0,
             false);
     var ann = new Principal("ann", Principal.Kind.JOB, List.of(), false);
-    return Policy.EMPTY.next(roles, grants, Platforms.SHIPPED).rights(ann, router, Occasion.at(0));
+    return Policy.EMPTY.next(roles, grants, Platforms.SHIPPED).rights(ann, router, occasion);
   }
 }

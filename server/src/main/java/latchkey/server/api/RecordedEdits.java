@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import latchkey.api.ChangesRequest;
 import latchkey.api.Json;
@@ -18,6 +19,8 @@ import latchkey.model.estate.Edit;
 import latchkey.model.estate.Estate;
 import latchkey.model.estate.Principal;
 import latchkey.model.layout.Layout;
+import latchkey.model.policy.Conditions;
+import latchkey.model.policy.Grant;
 import latchkey.server.api.http.Rejection;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -47,6 +50,34 @@ public record RecordedEdits(Keyring keyring, Layout layout, String standInSecret
                       kind,
                       fields.getOrDefault(kind.word(), ""),
                       fields.getOrDefault("after", "")));
+    }
+
+    /** A role's. They come first, so they show even if later parts are missing. */
+    public boolean hasVetoes() {
+      return after.contains("{\"deny_always\":");
+    }
+
+    /** A grant's principals and role alone, if those can be read. */
+    public Optional<Grant> holders() {
+      try {
+        JsonNode grant = JsonMapper.shared().readTree(after);
+        Function<String, List<String>> listed =
+            field -> grant.path(field).valueStream().map(JsonNode::asString).toList();
+        return Optional.of(
+            new Grant(
+                name,
+                listed.apply("principal_groups"),
+                List.of(),
+                grant.path("role").asString(""),
+                listed.apply("principals"),
+                List.of(),
+                List.of(),
+                Conditions.NONE,
+                Optional.empty(),
+                Optional.empty()));
+      } catch (Refused | JacksonException _) {
+        return Optional.empty();
+      }
     }
 
     /** A device's, as far as they can be read. */

@@ -62,6 +62,9 @@ class AuditReplayTest {
 
   private static final long SURVIVING = 1L << 52;
 
+  private static final String VETO =
+      "{'roles': [{'name': 'never', 'privilege': 0, 'rules': [{'deny_always': 'show clock'}%s]}], 'grants': [{'name': 'never', 'role': 'never', 'principal_groups': ['*'], 'device_groups': ['*']}]}";
+
   private final Mirror lost = new Mirror();
   private final Mirror restored = new Mirror();
   private final LockOrigins origins = new LockOrigins();
@@ -286,6 +289,51 @@ class AuditReplayTest {
 
     assertThat(replay()).anyMatch(note -> note.startsWith("Grant noc-views is removed"));
     assertThat(restored.view().estate().rights("alice", "core-1", Occasion.at(0))).isNull();
+  }
+
+  @Test
+  void aVetoIsMadeAgain() {
+    apply(VETO.formatted(""));
+
+    assertThat(replay()).isEmpty();
+    assertThat(
+            restored
+                .view()
+                .estate()
+                .rights("alice", "core-1", Occasion.at(0))
+                .permits("show clock"))
+        .isFalse();
+  }
+
+  @Test
+  void aVetoThatCannotBeMadeAlsoTakesALaterGrant() {
+    apply(VETO.formatted(""));
+    lines.replaceAll(it -> it.replace("show clock", "("));
+    apply(
+        "{'grants': [{'name': 'later', 'role': 'viewer', 'principal_groups': ['noc'], 'device_groups': ['*']}]}");
+
+    assertThat(replay()).anyMatch(note -> note.startsWith("Grant later is removed"));
+    assertThat(restored.view().estate().rights("alice", "core-1", Occasion.at(0))).isNull();
+  }
+
+  @Test
+  void aVetoThatAnOverrideLostTakesTheGrantsThatItLimits() {
+    long basis = lost.index();
+    apply(VETO.formatted(""));
+    beginAnEra();
+
+    assertThat(lostSince(basis)).flatMap(AuditedDenials::grants).contains("noc-views");
+  }
+
+  @Test
+  void soDoesOneThatIsRemovedWithItsRolesPermits() {
+    apply(VETO.formatted(", {'permit': 'ping .*'}"));
+    restored.jumpTo(lost.view());
+    long basis = lost.index();
+    apply("{'roles': [{'name': 'never', 'privilege': 0, 'rules': []}]}");
+    beginAnEra();
+
+    assertThat(lostSince(basis)).flatMap(AuditedDenials::grants).contains("never", "noc-views");
   }
 
   @Test
