@@ -21,8 +21,27 @@ The first two of those four runs shared their CPUs with a compiler too, and the 
 | A second, ordinary thread for such changes | It would wait for the page that the low one is in the middle of. And a change with losses is waited for too, once it is due |
 | **Do not lower it** | Chosen. A build then competes with requests as one thread among them |
 
-We also suspected that the lowered compiler held up the JVM's safepoints. It did not: none of the longest safepoints had taken over 3 ms to reach.
+We also suspected that the lowered compiler held up the JVM's safepoints. It did not, in those runs: none of the longest safepoints had taken over 3 ms to reach.
 The upgrade's own denials were not replayed, so that they had this cause remains an inference.
+
+### That was not the whole cause: the compiler's priority
+
+The script then **failed in the full suite**, with 2 of 138 good commands denied and an answer after 3.7 s. Eight copies side by side failed six times, nearly always with "The server is busy" after a stall of 2 to 5 s.
+It is unchanged, but is out of the suite until the fault is fixed, since it fails only now and then.
+
+To find the thread, a copy of the script reset some of the server's nice values from outside, every 0.3 s. Eight labs ran at once at eef36366, on four CPUs each. We did not record what the host withheld.
+
+| What was reset | The slowest answer of each run, s | Runs that failed |
+|---|---|---|
+| Nothing | 2.2, 1.4, 2.6, 2.0, 3.0, 1.7 | 1 of 6 |
+| Every thread but the compilers, to 0 | 2.2, 1.2, 4.5, 2.2, a time-out, 2.3 | 2 of 6 |
+| **The compilers, to 0** | 0.10, 0.21, 0.14, 0.20, 0.15, 0.17 | None |
+| All, to 0 | 0.13, 0.35, 0.19, 0.44, 0.15, 0.32 | None |
+| C2 alone, to 10 | 0.11, 0.36, 0.24, 0.21 | None |
+| C2 alone, to 5 | 0.09, 0.08, 0.19, 0.16 | None |
+
+So the cause is `Priority.lowerOptimizingCompiler`, which puts C2 at nice 19. Our guess had been a lowered Java thread that is late for a safepoint, but no safepoint took over 0.6 s. Presumably C2 holds a lock of the JVM's that a request needs, and we have not seen which.
+The likely fix is nice 10. It is not made yet: its cost to a cold server at the peak must be measured. The stalls of an import and of a restart storm should be tried with it too.
 
 ## The witness's loop
 
