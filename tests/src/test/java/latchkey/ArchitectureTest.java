@@ -35,6 +35,7 @@ class ArchitectureTest {
           "directory",
           "store",
           "audit",
+          "audit.columns",
           "audit.disk",
           "server",
           "server.audit",

@@ -1,5 +1,11 @@
 package latchkey.audit;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import latchkey.model.Names;
+
 /**
  * Finds the keys of stored records where they lie in the text. Every record passes here once, so it
  * makes no objects.
@@ -19,16 +25,47 @@ public abstract class KeyFinder {
   public final void scan(String text) {
     for (int start = 0, end; start < text.length(); start = end + 1) {
       end = find(text, '\n', start, text.length());
-      for (int at = start + Stored.FIELDS_AT; at < end && text.startsWith(",\"", at); ) {
-        int nameEnd = text.indexOf("\":\"", at, end);
-        if (nameEnd < 0) {
-          break;
-        }
-        int valueEnd = Stored.endOfValue(text, nameEnd + 3, end);
-        field(text, at + 2, nameEnd, nameEnd + 3, valueEnd);
-        at = valueEnd + 1;
-      }
+      scanFields(text, start + Stored.FIELDS_AT, end);
     }
+  }
+
+  /** The same for some adjacent fields, each with its comma in front. */
+  public final void scanFields(String text, int from, int end) {
+    for (int at = from; at < end && text.startsWith(",\"", at); ) {
+      int nameEnd = text.indexOf("\":\"", at, end);
+      if (nameEnd < 0) {
+        break;
+      }
+      int valueEnd = Stored.endOfValue(text, nameEnd + 3, end);
+      field(text, at + 2, nameEnd, nameEnd + 3, valueEnd);
+      at = valueEnd + 1;
+    }
+  }
+
+  /** Whether these fields have the key. */
+  public static boolean isIn(Key key, String fields) {
+    var found = new ArrayList<Key>();
+    telling(found::add).scanFields(fields, 0, fields.length());
+    return found.contains(key);
+  }
+
+  /** Like lower case, but it changes some punctuation too, which lets the compiler vectorize it. */
+  public static String roughly(byte[] text) {
+    var folded = new byte[text.length];
+    for (int i = 0; i < text.length; i++) {
+      folded[i] = (byte) (text[i] | ((text[i] & 0x40) >> 1));
+    }
+    return new String(folded, ISO_8859_1);
+  }
+
+  static KeyFinder telling(Consumer<Key> keys) {
+    return new KeyFinder() {
+      @Override
+      protected void found(Key.Kind kind, String text, int from, int to, boolean folds) {
+        String name = text.substring(from, to);
+        keys.accept(new Key(kind, folds ? Names.fold(name) : name));
+      }
+    };
   }
 
   private void field(String text, int name, int nameEnd, int value, int end) {

@@ -12,7 +12,8 @@ import java.util.stream.Stream;
  * @param pages those that the bytes add to, each as it is from its own start up to their end
  */
 public record Piece(String segment, long offset, byte[] bytes, List<Page> pages, Ending ending) {
-  private static final Pattern NAME = Pattern.compile("audit-[\\w.-]{1,200}-\\w+\\.jsonl\\.zst");
+  private static final Pattern NAME =
+      Pattern.compile("audit-[\\w.-]{1,200}-\\w+\\.(jsonl\\.zst|columns)");
 
   private static final Pattern NOT_IN_A_NAME = Pattern.compile("[^\\w.-]");
 

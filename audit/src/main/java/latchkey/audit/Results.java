@@ -37,6 +37,11 @@ public final class Results {
     return through == null || place.compareTo(through) <= 0;
   }
 
+  /** No record of this time or later could still be on the page. */
+  public long endMs() {
+    return through == null ? Long.MAX_VALUE : through.timeMs() + 1;
+  }
+
   /** Ends the page here at the latest, because records after this place may be missing. */
   public void endAt(Place place) {
     if (wants(place)) {

@@ -30,8 +30,12 @@ public record Search(
     return newestMs >= after.timeMs() && oldestMs < untilMs;
   }
 
+  public boolean spans(Stored record) {
+    return record.timeMs() < untilMs && record.place().compareTo(after) > 0;
+  }
+
   public boolean matches(Stored record) {
-    if (record.timeMs() >= untilMs || record.place().compareTo(after) <= 0) {
+    if (!spans(record)) {
       return false;
     }
     if (keys.isEmpty()) {

@@ -19,6 +19,11 @@ public final class Sifter {
     Masking UNKNOWN = (_, _, _) -> true;
 
     boolean mayChange(byte[] command, int from, int to);
+
+    /** Answers that were stored under the same edition still hold. None do under 0. */
+    default int edition() {
+      return 0;
+    }
   }
 
   private static final List<String> NO_FAILURES = List.of("", "ok", "asked");
@@ -38,6 +43,27 @@ public final class Sifter {
   /** Whether a record with this outcome, which is empty if it has none, has the wanted one. */
   public static boolean isOutcome(String found, String wanted) {
     return wanted.equals(NOT_OK) ? !NO_FAILURES.contains(found) : wanted.equals(found);
+  }
+
+  public Masking masking() {
+    return masking;
+  }
+
+  public boolean hasOutcome() {
+    return !outcome.isEmpty();
+  }
+
+  public boolean passesOutcome(String found) {
+    return outcome.isEmpty() || isOutcome(found, outcome);
+  }
+
+  public boolean hasPattern() {
+    return sieve != null;
+  }
+
+  /** Whether the pattern may be in this command as it is stored. */
+  public boolean mayMatch(byte[] command, int from, int to) {
+    return sieve == null || sieve.mayBeIn(command, from, to);
   }
 
   /** Text that every line has which can pass. */

@@ -6,7 +6,6 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import latchkey.model.Names;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,20 +77,20 @@ public record Stored(String json, long timeMs, String server, String run, long s
 
   /** The field's value with its JSON escapes left in, or nothing. */
   public String field(String name) {
+    return field(json, name);
+  }
+
+  /** The same among some adjacent fields, each with its comma in front. */
+  public static String field(String fields, String name) {
     String lead = ",\"" + name + "\":\"";
-    int start = json.indexOf(lead);
-    return start < 0 ? "" : valueAt(start + lead.length());
+    int at = fields.indexOf(lead);
+    int start = at + lead.length();
+    return at < 0 ? "" : fields.substring(start, endOfValue(fields, start, fields.length()));
   }
 
   /** Names the event, and each principal and device that the record is about. Some may repeat. */
   public void keys(Consumer<Key> keys) {
-    new KeyFinder() {
-      @Override
-      protected void found(Key.Kind kind, String text, int from, int to, boolean folds) {
-        String name = text.substring(from, to);
-        keys.accept(new Key(kind, folds ? Names.fold(name) : name));
-      }
-    }.scan(json);
+    KeyFinder.telling(keys).scan(json);
   }
 
   Ranges.Range range() {
@@ -110,10 +109,6 @@ public record Stored(String json, long timeMs, String server, String run, long s
       }
     }
     return limit;
-  }
-
-  private String valueAt(int start) {
-    return json.substring(start, endOfValue(json, start, json.length()));
   }
 
   private static boolean isRecord(String line) {

@@ -215,7 +215,9 @@ public enum Feature {
   ALIASES(7),
 
   /** A server polls only the shard that takes its audit records, and seldom the others. */
-  AUDIT_HOLDERS(7);
+  AUDIT_HOLDERS(7),
+  /** Closed audit files are stored by column. */
+  AUDIT_COLUMNS(7);
 
   private final int level;
 

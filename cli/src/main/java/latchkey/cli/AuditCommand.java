@@ -33,6 +33,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** {@code latchkey audit}. */
 @Command(
     description = "Search the audit records of the whole cluster, in time order.",
+    subcommands = {AuditCatCommand.class},
     footer = {
       "%nA time T is 2027-01-05T22:00:00Z, 2027-01-05T23:00+01:00, a day in UTC such as",
       "2027-01-05, or a time ago such as 12h.",

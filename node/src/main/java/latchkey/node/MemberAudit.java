@@ -31,6 +31,7 @@ import latchkey.runtime.Loop;
 import latchkey.server.audit.AuditWriter;
 import latchkey.server.audit.Platforms;
 import latchkey.server.audit.Remasking;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /** A member's part in the audit log: its own few records and, in a store, copies of others'. */
@@ -107,7 +108,7 @@ final class MemberAudit {
     Path dir = node.config.auditDir().resolve("copies");
     Channel lane = AuditLane.open(node, "audit-watch");
     Shelf shelf = node.own(new Shelf(dir, FILE_BYTES, Space.sampled()));
-    shelf.siftWith(Remasking::mayChangeCommand);
+    shelf.siftWith(Remasking.OF_COMMANDS);
     Copies copies = AuditLane.copies(node, () -> timeMs, lane, lane, shelf, true);
     var holds = new Holds(dir, copies.claims());
     var writers = new WritersFiles(dir, runDir.resolve(node.id() + ".notes"), copies.writers());
@@ -163,6 +164,10 @@ final class MemberAudit {
   }
 
   private class Keeping implements Retention {
+    @Override
+    public boolean packs() {
+      return Feature.AUDIT_COLUMNS.isOnAt(node.around.level().get());
+    }
 
     @Override
     public boolean hasSegments() {

@@ -42,6 +42,7 @@ import latchkey.server.audit.Remasking;
 import latchkey.server.audit.Syslog;
 import latchkey.server.metrics.AuditMetrics;
 import latchkey.store.witness.ServerNote;
+import latchkey.wire.Feature;
 import latchkey.wire.Release;
 
 /** A server's audit log, wired to its own disk and to its region's store members. */
@@ -192,6 +193,11 @@ final class ServerAudit implements Trail, Retention {
   @Override
   public boolean hasSegments() {
     return true;
+  }
+
+  @Override
+  public boolean packs() {
+    return Feature.AUDIT_COLUMNS.isOnAt(lane.level().getAsInt());
   }
 
   @Override

@@ -1,14 +1,8 @@
 package latchkey.restore;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
 
-import com.github.luben.zstd.ZstdInputStream;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,12 +11,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import latchkey.audit.ClusterSearch;
 import latchkey.audit.Key;
 import latchkey.audit.Place;
 import latchkey.audit.Search;
-import latchkey.audit.disk.JournalContents;
-import latchkey.audit.disk.Zstandard;
+import latchkey.audit.disk.AuditFiles;
 
 /** Reads audit records from the store members that still run, and from files. Each call blocks. */
 public record AuditSources(LaterRecords records) {
@@ -81,48 +76,20 @@ public record AuditSources(LaterRecords records) {
    * their end, or hold lines that are no records, as a disk that failed may leave them.
    */
   public List<Path> read(Path path) throws IOException {
-    List<Path> all;
-    try (var found = Files.walk(path)) {
-      all = found.filter(Files::isRegularFile).sorted().toList();
-    }
-    List<Path> files =
-        all.stream()
-            .filter(it -> it.equals(path) || it.toString().matches(".*\\.jsonl(\\.zst)?"))
-            .toList();
-    if (files.isEmpty()) {
-      throw new IOException(path + " holds no audit file");
-    }
-    var damaged = new ArrayList<Path>();
-    var journals = new JournalContents();
-    for (Path journal : all.stream().filter(JournalContents::isJournal).toList()) {
-      try {
-        journals.add(journal);
-      } catch (IOException _) {
-        damaged.add(journal);
-      }
-    }
-    files.stream().filter(file -> !readWhole(file, journals)).forEach(damaged::add);
+    var found = AuditFiles.in(path);
+    var damaged = new ArrayList<>(found.badJournals());
+    found.files().stream().filter(file -> !readWhole(file, found)).forEach(damaged::add);
     return damaged;
   }
 
-  private boolean readWhole(Path file, JournalContents journals) {
-    boolean whole = true;
-    try (var lines = new BufferedReader(new InputStreamReader(open(file, journals), UTF_8))) {
-      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-        whole &= records.add(line);
-      }
-      return whole;
+  private boolean readWhole(Path file, AuditFiles among) {
+    var whole = new AtomicBoolean(true);
+    Consumer<String> reader = line -> whole.compareAndSet(!records.add(line), false);
+    try {
+      String rest = among.readLines(file, reader);
+      return (rest.isEmpty() || records.add(rest)) && whole.get();
     } catch (IOException _) {
       return false;
     }
-  }
-
-  private static InputStream open(Path file, JournalContents journals) throws IOException {
-    if (!file.toString().endsWith(".zst")) {
-      return Files.newInputStream(file);
-    }
-    Zstandard.load();
-    // A segment that was still growing has no end.
-    return new ZstdInputStream(journals.open(file)).setContinuous(true);
   }
 }

@@ -14,31 +14,27 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import latchkey.audit.DamagedException;
 import latchkey.audit.Extent;
 import latchkey.audit.Key;
 import latchkey.audit.Page;
 import latchkey.audit.Ranges;
 import latchkey.audit.Stored;
+import latchkey.audit.columns.ColumnPage;
+import latchkey.audit.columns.ColumnWriter;
+import latchkey.audit.columns.Selection;
 import latchkey.wire.Codec;
 import latchkey.wire.MalformedException;
 
 /**
- * A closed file, compressed. {@code zstdcat} prints its lines.
+ * A closed file, compressed and indexed.
  *
- * <p>Each page is one Zstandard frame (RFC 8878), with a checksum. A skippable frame (§3.1.2) ends
- * the file. It holds sections, each a frame too: the parts of the {@link KeyIndex}, the pages'
- * ranges, the table, and the summary. Its last 8 bytes are the summary's length and a magic number.
+ * <p>Each page is one Zstandard frame (RFC 8878) with a checksum, so that {@code zstdcat} prints
+ * the lines, or else each is a {@link ColumnPage}. A skippable frame (§3.1.2) ends the file. It
+ * holds sections, each a frame too: the parts of the {@link KeyIndex}, the pages' ranges, the
+ * table, and the summary. Its last 8 bytes are the summary's length and a magic number.
  */
 final class Archive implements Pages {
-  /** The file's content is not what was written. Reading it again would not help. */
-  static final class DamagedException extends IOException {
-    private static final long serialVersionUID = 1;
-
-    DamagedException(String why) {
-      super(why);
-    }
-  }
-
   /**
    * {@code starts} has where each page and each earlier section starts, and where the last ends.
    */
@@ -67,8 +63,11 @@ final class Archive implements Pages {
   private final Table table;
   private final int pages;
 
-  private Archive(FileChannel file) throws IOException {
+  private final Encoding encoding;
+
+  private Archive(FileChannel file, Encoding encoding) throws IOException {
     this.file = file;
+    this.encoding = encoding;
     int summaryLength = summaryLength(file);
     long summaryAt = file.size() - TAIL_BYTES - summaryLength;
     int tableLength = decode(SUMMARY, frame(file, summaryAt, summaryLength)).tableLength();
@@ -79,7 +78,7 @@ final class Archive implements Pages {
   static Archive open(Path path) throws IOException {
     FileChannel file = FileChannel.open(path);
     try {
-      return new Archive(file);
+      return new Archive(file, Encoding.of(path));
     } catch (IOException e) {
       file.close();
       throw e;
@@ -121,13 +120,24 @@ final class Archive implements Pages {
   }
 
   @Override
+  public Encoding encoding() {
+    return encoding;
+  }
+
+  @Override
   public byte[] read(Page page) throws IOException {
-    return frame(file, page.offset(), page.length());
+    return encoding == Encoding.COLUMNS
+        ? new Selection(columns(page)).lines()
+        : frame(file, page.offset(), page.length());
   }
 
   @Override
   public void check(Page page) throws IOException {
-    Frames.check(file, page.offset(), page.length(), true);
+    if (encoding == Encoding.COLUMNS) {
+      columns(page).check();
+    } else {
+      Frames.check(file, page.offset(), page.length(), true);
+    }
   }
 
   @Override
@@ -203,6 +213,15 @@ final class Archive implements Pages {
       index.endPage();
       extents.add(Extent.of(Stored.parseAll(lines)));
       append(lines.getBytes(ISO_8859_1), out);
+    }
+
+    /** Ends the page that the columns hold. */
+    void addPage(ColumnWriter columns, Extent extent) throws IOException {
+      byte[] page = columns.endPage(index);
+      index.endPage();
+      extents.add(extent);
+      out.write(page);
+      starts.add(starts.getLast() + page.length);
     }
 
     /** {@code sorted} makes a file that only {@link Feature#AUDIT_SEGMENTS} can read. */

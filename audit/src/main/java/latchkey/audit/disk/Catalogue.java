@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import latchkey.audit.DamagedException;
 import latchkey.audit.Piece;
 import latchkey.audit.Ranges;
 import org.jspecify.annotations.Nullable;
@@ -207,7 +208,7 @@ final class Catalogue {
    * is tried again later. The live file stays, since records are being added to it.
    */
   void unreadable(Volume volume, IOException why) {
-    if (why instanceof Archive.DamagedException) {
+    if (why instanceof DamagedException) {
       putAside(volume.path(), String.valueOf(why.getMessage()));
       forget(volume);
     } else if (!volume.equals(live())) {
@@ -263,7 +264,7 @@ final class Catalogue {
       numbers.taken(path);
       volume.load();
     } catch (IOException e) {
-      if (!(e instanceof Archive.DamagedException) || volume.isAtRest()) {
+      if (!(e instanceof DamagedException) || volume.isAtRest()) {
         unreadable(volume, e);
       }
       return;

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import latchkey.audit.DamagedException;
 import latchkey.audit.Extent;
 import latchkey.linux.DurableFile;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,7 @@ final class Compression {
       }
       DurableFile.rename(draft, archive);
       catalogue.replace(volume, archive);
-    } catch (Archive.DamagedException e) {
+    } catch (DamagedException e) {
       catalogue.unreadable(volume, e);
       throw e;
     } finally {

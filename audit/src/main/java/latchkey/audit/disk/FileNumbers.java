@@ -14,7 +14,8 @@ import java.util.stream.Stream;
  * deleted or moved away. The highest so far is in the name of an empty file, which needs no room.
  */
 final class FileNumbers {
-  private static final Pattern CLOSED = Pattern.compile("audit-([0-9]{9})\\.jsonl(\\.zst)?");
+  private static final Pattern CLOSED =
+      Pattern.compile("audit-([0-9]{9})\\.(jsonl|jsonl\\.zst|columns)");
   private static final Pattern MARK = Pattern.compile("\\.numbered-to-([0-9]{9})");
 
   private final Path folder;
@@ -34,7 +35,7 @@ final class FileNumbers {
     do {
       advanceTo(last() + 1);
       path = folder.resolve(String.format(Locale.ROOT, "audit-%09d.jsonl", last));
-    } while (Files.exists(path) || Files.exists(Volume.archiveOf(path)));
+    } while (isTaken(path));
     return path;
   }
 
@@ -43,6 +44,10 @@ final class FileNumbers {
     if (numberOf(file, CLOSED) > last()) {
       advanceTo(numberOf(file, CLOSED));
     }
+  }
+
+  private static boolean isTaken(Path name) {
+    return Stream.of(Encoding.values()).map(it -> it.nameFor(name)).anyMatch(Files::exists);
   }
 
   private long last() throws IOException {

@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
+import latchkey.audit.DamagedException;
 import latchkey.audit.Page;
+import latchkey.audit.columns.ColumnPage;
+import latchkey.audit.columns.Selection;
 import org.jspecify.annotations.Nullable;
 
 /** Reads Zstandard frames (RFC 8878), even one that has not ended. */
@@ -46,7 +49,7 @@ final class Frames {
     Content content = decode(ByteBuffer.wrap(Pages.readAt(file, offset, length)), length, keeps);
     if (content.trouble() != null || (whole && !content.whole())) {
       String why = content.trouble() == null ? "it is cut short" : content.trouble().getMessage();
-      throw new Archive.DamagedException("the frame at " + offset + " is bad: " + why);
+      throw new DamagedException("the frame at " + offset + " is bad: " + why);
     }
     return content.bytes();
   }
@@ -62,6 +65,22 @@ final class Frames {
     }
     return decode(
         input.slice(), 1, true); // a call that fails does not say what it had decoded by then
+  }
+
+  /** The same for a {@link ColumnPage}, which is of use only whole. */
+  static Content salvageColumns(ByteBuffer input) {
+    byte[] rest = Arrays.copyOfRange(input.array(), input.position(), input.limit());
+    try {
+      if (rest.length >= ColumnPage.HEAD_BYTES && ColumnPage.starts(rest)) {
+        ColumnPage page = ColumnPage.of(rest);
+        if (page.length() <= rest.length) {
+          return new Content(new Selection(page).lines(), page.length(), true, null);
+        }
+      }
+      return new Content(new byte[0], 0, false, null);
+    } catch (IOException e) {
+      return new Content(new byte[0], 0, false, new ZstdException(Zstd.errGeneric(), e.toString()));
+    }
   }
 
   /** Unless it {@code keeps} the bytes, it gives only the last few of them. */

@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.util.List;
 import latchkey.audit.Key;
 import latchkey.audit.Page;
+import latchkey.audit.columns.ColumnPage;
 
 /** A file of records that is open for reading. Several threads may read pages at once. */
 interface Pages extends Closeable {
@@ -18,6 +19,13 @@ interface Pages extends Closeable {
   List<Page> all() throws IOException;
 
   FileChannel file();
+
+  Encoding encoding();
+
+  /** Only for {@link Encoding#COLUMNS}. */
+  default ColumnPage columns(Page page) throws IOException {
+    return new ColumnPage((offset, length) -> readAt(file(), page.offset() + offset, length));
+  }
 
   /** The page's lines. */
   byte[] read(Page page) throws IOException;

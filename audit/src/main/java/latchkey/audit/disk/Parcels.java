@@ -47,14 +47,14 @@ final class Parcels {
     }
     Extent extent = volume.extent();
     Path path = volume.path();
-    if (volume.isSegment()) {
+    if (Piece.namesSegment(path.getFileName().toString())) {
       return Optional.of(new Parcel(path.getFileName().toString(), extent));
     }
     if (!volume.equals(named.get(names.get(path)))) {
       if (2 * extent.ranges().within(owed).count() < extent.ranges().count()) {
         return Optional.empty();
       }
-      name(volume);
+      name(volume, path);
     }
     return Optional.of(new Parcel(requireNonNull(names.get(path)), extent));
   }
@@ -80,7 +80,7 @@ final class Parcels {
   }
 
   /** A name stands for the bytes, so a numbered file goes by their hash. */
-  private void name(Volume volume) throws IOException {
+  private void name(Volume volume, Path path) throws IOException {
     if (named.size() >= MOST_NAMED) {
       names.values().remove(named.pollFirstEntry().getKey());
     }
@@ -90,15 +90,17 @@ final class Parcels {
     } catch (NoSuchAlgorithmException impossible) {
       throw new AssertionError(impossible);
     }
-    try (var in = new DigestInputStream(Files.newInputStream(volume.path()), digest)) {
+    try (var in = new DigestInputStream(Files.newInputStream(path), digest)) {
       in.transferTo(OutputStream.nullOutputStream());
     } catch (IOException e) {
-      catalogue.unreadable(volume, e);
+      if (path.equals(volume.path())) {
+        catalogue.unreadable(volume, e);
+      }
       throw e;
     }
     String hash = HexFormat.of().formatHex(digest.digest(), 0, NAME_BYTES);
-    String name = Piece.FILE_PREFIX + hash + ".jsonl" + Volume.COMPRESSED;
+    String name = Piece.FILE_PREFIX + hash + Encoding.of(path).suffix;
     named.put(name, volume);
-    names.put(volume.path(), name);
+    names.put(path, name);
   }
 }

@@ -30,6 +30,11 @@ public interface Retention {
     return false;
   }
 
+  /** Whether large archives are written again, by column. */
+  default boolean packs() {
+    return false;
+  }
+
   /** Called until it succeeds, before the shelf answers for what it holds. */
   default void load(Ranges held) throws IOException {}
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -20,12 +21,14 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import latchkey.audit.Found;
 import latchkey.audit.Key;
+import latchkey.audit.KeyFinder;
 import latchkey.audit.Page;
 import latchkey.audit.Place;
 import latchkey.audit.Results;
 import latchkey.audit.Search;
 import latchkey.audit.Sifter;
 import latchkey.audit.Stored;
+import latchkey.audit.columns.Selection;
 
 /**
  * One search of one folder. It reads pages in the order of their oldest records, so at any moment
@@ -33,6 +36,7 @@ import latchkey.audit.Stored;
  */
 final class Scan implements Closeable {
   private static final int PAGES_AT_ONCE = 16;
+  private static final int MOST_OPENED_AHEAD = 64;
 
   private record Source(Volume volume, long oldestMs) {}
 
@@ -40,7 +44,14 @@ final class Scan implements Closeable {
     long oldestMs() {
       return page.extent().oldestMs();
     }
+
+    boolean isByColumn() {
+      return file.encoding() == Encoding.COLUMNS;
+    }
   }
+
+  /** A page's results, which lack any from {@code endMs} on. */
+  private record Read(List<Stored> records, OptionalLong endMs) {}
 
   private final Catalogue catalogue;
   private final Search search;
@@ -57,6 +68,11 @@ final class Scan implements Closeable {
 
   private final Sifter.Masking masking;
 
+  /** Whether a few pages may fill the results, so that reading many at once would be a waste. */
+  private boolean isDense;
+
+  private int openedAhead;
+
   /** Those that no helper is using. */
   private final Queue<Sifter> sifters = new ConcurrentLinkedQueue<>();
 
@@ -65,6 +81,7 @@ final class Scan implements Closeable {
     this.catalogue = catalogue;
     this.search = search;
     this.helpers = helpers;
+    isDense = search.keys().isEmpty() && search.command().isEmpty() && search.outcome().isEmpty();
     results = new Results(search.limit());
     unopened =
         new ArrayDeque<>(
@@ -75,7 +92,7 @@ final class Scan implements Closeable {
                 .sorted(comparingLong(Source::oldestMs))
                 .toList());
     String name = search.keys().stream().min(comparing(Key::kind)).map(Key::name).orElse("");
-    clue = lowerCase(name.getBytes(ISO_8859_1));
+    clue = KeyFinder.roughly(name.getBytes(ISO_8859_1));
   }
 
   /** Once the time is up it ends the page early, but not before it has made some progress. */
@@ -87,7 +104,7 @@ final class Scan implements Closeable {
         results.endAt(reached);
         break;
       }
-      if (nextFileMs() <= nextPageMs()) {
+      if (nextFileMs() <= nextPageMs() || mayOpenAhead()) {
         open(unopened.remove().volume());
       } else {
         readSome();
@@ -101,6 +118,14 @@ final class Scan implements Closeable {
     for (Pages file : open.keySet()) {
       file.close();
     }
+  }
+
+  /** A rare key is in one page of a file at most, and the helpers need several pages at once. */
+  private boolean mayOpenAhead() {
+    return !isDense
+        && !unopened.isEmpty()
+        && unread.size() < PAGES_AT_ONCE
+        && ++openedAhead <= MOST_OPENED_AHEAD;
   }
 
   private long nextFileMs() {
@@ -132,15 +157,27 @@ final class Scan implements Closeable {
   }
 
   private void readSome() throws IOException {
+    openedAhead = 0;
     var taken = new ArrayList<Unread>();
-    while (!unread.isEmpty()
-        && taken.size() < PAGES_AT_ONCE
-        && results.wants(Place.before(nextPageMs()))) {
+    for (int weight = 0;
+        !unread.isEmpty()
+            && weight < PAGES_AT_ONCE
+            && results.wants(Place.before(nextPageMs())); ) {
       taken.add(unread.remove());
+      weight += taken.getLast().isByColumn() && isDense ? PAGES_AT_ONCE : 1;
     }
+    long untilMs = Math.min(search.untilMs(), results.endMs());
     var reads =
-        taken.stream().map(it -> CompletableFuture.supplyAsync(() -> read(it), helpers)).toList();
-    reads.forEach(read -> read.join().forEach(results::add));
+        taken.stream()
+            .map(it -> CompletableFuture.supplyAsync(() -> read(it, untilMs), helpers))
+            .toList();
+    int found = 0;
+    for (CompletableFuture<Read> read : reads) {
+      read.join().endMs().ifPresent(endMs -> results.endAt(Place.before(endMs)));
+      read.join().records().forEach(results::add);
+      found += read.join().records().size();
+    }
+    isDense = found > taken.size() * (search.limit() / PAGES_AT_ONCE);
     for (Unread each : taken) {
       release(each.file());
     }
@@ -153,20 +190,36 @@ final class Scan implements Closeable {
     }
   }
 
-  private List<Stored> read(Unread it) {
+  private Read read(Unread it, long untilMs) {
     try {
-      byte[] lines = it.file().read(it.page());
-      if (!search.keys().isEmpty()) {
-        it.file().learn(it.page(), lines);
-      }
       Sifter sifter = requireNonNullElseGet(sifters.poll(), () -> new Sifter(search, masking));
-      List<Stored> found = matches(lines, sifter);
+      Read read = it.isByColumn() ? readColumns(it, sifter, untilMs) : readLines(it, sifter);
       sifters.add(sifter);
-      return found;
+      return read;
     } catch (IOException e) {
       catalogue.unreadable(it.volume(), e);
       throw new UncheckedIOException(e);
     }
+  }
+
+  private Read readLines(Unread it, Sifter sifter) throws IOException {
+    byte[] lines = it.file().read(it.page());
+    if (!search.keys().isEmpty()) {
+      it.file().learn(it.page(), lines);
+    }
+    return new Read(matches(lines, sifter), OptionalLong.empty());
+  }
+
+  private Read readColumns(Unread it, Sifter sifter, long untilMs) throws IOException {
+    var rows = new Selection(it.file().columns(it.page()));
+    for (Key key : search.keys()) {
+      rows.keep(key);
+    }
+    rows.keep(sifter);
+    rows.keepPeriod(search.after().timeMs(), untilMs);
+    OptionalLong endMs = rows.keepOldest(search.limit());
+    List<Stored> records = Stored.parseAll(new String(rows.lines(), ISO_8859_1));
+    return new Read(records.stream().filter(search::spans).toList(), endMs);
   }
 
   /** Few of a page's lines are wanted, so only those that have a clue and pass are parsed. */
@@ -174,7 +227,7 @@ final class Scan implements Closeable {
     var found = new ArrayList<Stored>();
     var text = new String(page, ISO_8859_1);
     String sought = clue.isEmpty() ? sifter.clue() : clue;
-    String among = clue.isEmpty() ? text : lowerCase(page);
+    String among = clue.isEmpty() ? text : KeyFinder.roughly(page);
     int end = 0;
     for (int at; (at = among.indexOf(sought, end)) >= 0 && (end = among.indexOf('\n', at)) >= 0; ) {
       int start = text.lastIndexOf('\n', at) + 1;
@@ -185,14 +238,5 @@ final class Scan implements Closeable {
       }
     }
     return found;
-  }
-
-  /** It changes some punctuation too, which lets the compiler vectorize it. */
-  private static String lowerCase(byte[] text) {
-    var folded = new byte[text.length];
-    for (int i = 0; i < text.length; i++) {
-      folded[i] = (byte) (text[i] | ((text[i] & 0x40) >> 1));
-    }
-    return new String(folded, ISO_8859_1);
   }
 }

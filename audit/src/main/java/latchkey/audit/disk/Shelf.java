@@ -34,6 +34,7 @@ import latchkey.audit.Sifter;
 import latchkey.audit.Stock;
 import latchkey.audit.Stored;
 import latchkey.audit.Tail;
+import latchkey.audit.columns.Selection;
 import latchkey.linux.Priority;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,8 @@ public final class Shelf implements Holder, Closeable {
   private final ExecutorService searchers = bounded(2, Priority.lowered(threads("search")));
   private final ExecutorService scanners =
       Executors.newFixedThreadPool(SCANNERS, Priority.lowered(threads("scan")));
+  private final ExecutorService packer =
+      Executors.newSingleThreadExecutor(Priority.lowered(threads("pack")));
   private final ScheduledThreadPoolExecutor tidier =
       new ScheduledThreadPoolExecutor(1, Priority.lowered(threads("tidy")));
   private volatile @Nullable Tidying tidying;
@@ -114,7 +117,9 @@ public final class Shelf implements Holder, Closeable {
 
   /** Reads what the folder holds, in the background, and from then on keeps it tidy. */
   public void start(Retention retention) {
-    var started = new Tidying(catalogue, file, writer, inflow, journal, compression, retention);
+    var packing = new Packing(catalogue, packer, () -> masking);
+    var started =
+        new Tidying(catalogue, file, writer, inflow, journal, compression, packing, retention);
     tidying = started;
     tidier.execute(() -> tidy(started, retention));
   }
@@ -139,7 +144,7 @@ public final class Shelf implements Holder, Closeable {
   @Override
   public Packer pack(String segment) {
     Zstandard.load();
-    var packer =
+    var stream =
         new StreamPacker(
             segment,
             maxFileBytes,
@@ -150,9 +155,9 @@ public final class Shelf implements Holder, Closeable {
               fileIsFresh = true;
             });
     if (!fileIsFresh) {
-      packer.beginsInMidFile();
+      stream.beginsInMidFile();
     }
-    return packer;
+    return stream;
   }
 
   @Override
@@ -226,6 +231,7 @@ public final class Shelf implements Holder, Closeable {
   /** Waits for what is queued to be written, unless the disk hangs. */
   @Override
   public void close() throws IOException {
+    packer.shutdownNow();
     List.of(tidier, reader, searchers, scanners, indexer, writer, segmentWriters)
         .forEach(ExecutorService::shutdown);
     try {
@@ -261,14 +267,23 @@ public final class Shelf implements Holder, Closeable {
       if (!page.extent().ranges().overlaps(wanted)) {
         continue;
       }
-      String lines = new String(pages.read(page), ISO_8859_1);
+      String lines = new String(linesWith(wanted, pages, page), ISO_8859_1);
       Stored.parseAll(lines).stream().filter(wanted::contains).forEach(records::add);
       bytes += lines.length();
-      if (bytes >= READ_BYTES) {
+      if (bytes >= READ_BYTES || pages.encoding() == Encoding.COLUMNS) {
         break;
       }
     }
     return records;
+  }
+
+  private static byte[] linesWith(Ranges wanted, Pages pages, Page page) throws IOException {
+    if (pages.encoding() != Encoding.COLUMNS) {
+      return pages.read(page);
+    }
+    var rows = new Selection(pages.columns(page));
+    rows.keepOnly(wanted);
+    return rows.firstLines(READ_BYTES);
   }
 
   private boolean hasLoaded() {

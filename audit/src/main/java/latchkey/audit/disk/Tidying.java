@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import latchkey.audit.DamagedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,7 @@ final class Tidying implements Runnable {
   private final Inflow inflow;
   private final Journal journal;
   private final Compression compression;
+  private final Packing packing;
   private final Retention retention;
   private volatile boolean loaded;
   private boolean liveIsLoaded;
@@ -44,7 +46,9 @@ final class Tidying implements Runnable {
       Inflow inflow,
       Journal journal,
       Compression compression,
+      Packing packing,
       Retention retention) {
+    this.packing = packing;
     this.inflow = inflow;
     this.journal = journal;
     this.compression = compression;
@@ -62,6 +66,7 @@ final class Tidying implements Runnable {
   boolean isDone() {
     return loaded
         && troubles.isEmpty()
+        && packing.isIdle()
         && !catalogue.live().hasUnnumbered()
         && catalogue.closed().stream().allMatch(Volume::isIndexed);
   }
@@ -91,6 +96,9 @@ final class Tidying implements Runnable {
     attempt("check", () -> onWriter(file::check));
     if (retention.compresses()) {
       attempt("compress", this::compress);
+    }
+    if (retention.packs()) {
+      attempt("pack", packing::step);
     }
   }
 
@@ -132,7 +140,7 @@ final class Tidying implements Runnable {
       RotatingFile.Inherited found = writer.submit(file::inherited).get();
       try {
         found.volume().loadStart(found.length());
-      } catch (Archive.DamagedException e) {
+      } catch (DamagedException e) {
         catalogue.unreadable(found.volume(), e);
         onWriter(file::check);
       }

@@ -7,8 +7,10 @@ import java.nio.channels.FileChannel;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
+import latchkey.audit.DamagedException;
 import latchkey.audit.Key;
 import latchkey.audit.Page;
+import latchkey.audit.columns.Selection;
 
 /**
  * A file with no index of keys: a plain one, or a segment that has not ended.
@@ -19,7 +21,7 @@ record UnindexedPages(
     FileChannel file,
     List<Page> pages,
     Map<Long, Long> checksums,
-    boolean compressed,
+    Encoding encoding,
     PageKeys known)
     implements Pages {
   /** Takes the lines of one page, and where they start. */
@@ -42,8 +44,8 @@ record UnindexedPages(
     }
   }
 
-  static Archive.DamagedException changedFrom(long offset) {
-    return new Archive.DamagedException("the lines from byte " + offset + " have changed");
+  static DamagedException changedFrom(long offset) {
+    return new DamagedException("the lines from byte " + offset + " have changed");
   }
 
   @Override
@@ -63,7 +65,10 @@ record UnindexedPages(
 
   @Override
   public byte[] read(Page page) throws IOException {
-    if (compressed) {
+    if (encoding == Encoding.COLUMNS) {
+      return new Selection(columns(page)).lines();
+    }
+    if (encoding == Encoding.FRAMES) {
       return Frames.read(file, page.offset(), page.length(), false);
     }
     byte[] lines = Pages.readAt(file, page.offset(), page.length());
@@ -77,7 +82,7 @@ record UnindexedPages(
 
   @Override
   public void check(Page page) throws IOException {
-    if (compressed) {
+    if (encoding == Encoding.FRAMES) {
       Frames.check(file, page.offset(), page.length(), false);
     } else {
       read(page);

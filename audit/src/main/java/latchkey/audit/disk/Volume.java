@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
+import latchkey.audit.DamagedException;
 import latchkey.audit.Extent;
 import latchkey.audit.Key;
 import latchkey.audit.Page;
@@ -30,7 +32,6 @@ import latchkey.linux.FileWriters;
  * Its name and its form change under its lock, so a reader always opens what the pages describe.
  */
 final class Volume {
-  static final String COMPRESSED = ".zst";
 
   /** Where the kernel does not say who writes a file, it is whole once it has rested this long. */
   private static final long REST_MS = 600_000;
@@ -53,6 +54,7 @@ final class Volume {
   private volatile long grownBytes = Long.MAX_VALUE;
   private volatile boolean closedHere;
   private volatile boolean indexed;
+  private volatile long indexedAtNs;
   private volatile boolean sorted;
   private volatile boolean hasUnreadableEnd;
   private boolean endsMidPage;
@@ -75,7 +77,7 @@ final class Volume {
   }
 
   static Path archiveOf(Path plain) {
-    return plain.resolveSibling(plain.getFileName() + COMPRESSED);
+    return Encoding.FRAMES.nameFor(plain);
   }
 
   Path path() {
@@ -87,7 +89,16 @@ final class Volume {
   }
 
   boolean isCompressed() {
-    return path.toString().endsWith(COMPRESSED);
+    return encoding() != Encoding.PLAIN;
+  }
+
+  Encoding encoding() {
+    return Encoding.of(path);
+  }
+
+  /** How long ago this process found or made its index. */
+  Duration indexedFor() {
+    return Duration.ofNanos(System.nanoTime() - indexedAtNs);
   }
 
   boolean isIndexed() {
@@ -159,7 +170,7 @@ final class Volume {
   private void loadCompressed() throws IOException {
     try {
       moveTo(path);
-    } catch (Archive.DamagedException noIndex) {
+    } catch (DamagedException noIndex) {
       if (!isSegment()) {
         throw noIndex;
       }
@@ -171,7 +182,8 @@ final class Volume {
   private synchronized void salvage() throws IOException {
     var bytes = ByteBuffer.wrap(Files.readAllBytes(path));
     for (boolean more = true; more && bytes.hasRemaining(); ) {
-      Frames.Content frame = Frames.salvage(bytes);
+      Frames.Content frame =
+          encoding() == Encoding.COLUMNS ? Frames.salvageColumns(bytes) : Frames.salvage(bytes);
       Extent found = Extent.of(Stored.parseAll(new String(frame.bytes(), ISO_8859_1)));
       if (frame.bytes().length > 0) {
         pages.add(new Page(bytes.position(), frame.length(), found));
@@ -214,6 +226,9 @@ final class Volume {
     synchronized (this) {
       if (!indexed && pages.isEmpty()) {
         return Optional.empty(); // Its file may have yet to be made.
+      }
+      if (encoding() != Encoding.of(tail.segment())) {
+        return Optional.empty(); // It has been packed, and that name is of its earlier bytes.
       }
       midPage = endsMidPage;
       opened = open();
@@ -297,7 +312,7 @@ final class Volume {
     }
     var sums = new HashMap<Long, Long>();
     checksums.forEach((offset, sum) -> sums.put(offset, sum.getValue()));
-    return new UnindexedPages(openFile(), List.copyOf(pages), sums, isCompressed(), keys);
+    return new UnindexedPages(openFile(), List.copyOf(pages), sums, encoding(), keys);
   }
 
   /** False only if it is known to lack one of these. It touches no file. */
@@ -354,6 +369,7 @@ final class Volume {
     closedBytes = Files.size(archive);
     sorted = Archive.isSorted(archive);
     synchronized (this) {
+      indexedAtNs = System.nanoTime();
       indexed = true;
       path = archive;
       extent = all;

@@ -9,8 +9,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import latchkey.audit.Batch;
+import latchkey.audit.Sifter;
 import latchkey.audit.Stored;
 import latchkey.model.commands.Grammar;
+import latchkey.wire.Release;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -36,6 +38,20 @@ public final class Remasking {
 
   private static final Grammar EVERY_TRAIT =
       new Grammar(List.of(Grammar.Trait.values()), List.of(), List.of(), List.of());
+
+  /** What a store member sifts searches by. Each release may mask more than the one before. */
+  public static final Sifter.Masking OF_COMMANDS =
+      new Sifter.Masking() {
+        @Override
+        public boolean mayChange(byte[] command, int from, int to) {
+          return mayChangeCommand(command, from, to);
+        }
+
+        @Override
+        public int edition() {
+          return Release.NAME.hashCode();
+        }
+      };
 
   private final Platforms platforms;
 

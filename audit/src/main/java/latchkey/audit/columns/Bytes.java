@@ -1,0 +1,91 @@
+package latchkey.audit.columns;
+
+import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+
+/** A buffer that grows, and is used again. */
+final class Bytes {
+  private static final VarHandle WORDS = byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
+  private static final long ONES = 0x0101_0101_0101_0101L;
+
+  byte[] array = new byte[256];
+  int length;
+
+  void add(int value) {
+    reserve(1);
+    array[length++] = (byte) value;
+  }
+
+  void add(byte[] bytes, int from, int to) {
+    reserve(to - from);
+    System.arraycopy(bytes, from, array, length, to - from);
+    length += to - from;
+  }
+
+  /** Seven bits a byte, with the sign in the lowest. */
+  void addSigned(long value) {
+    long rest = value << 1 ^ value >> 63;
+    for (; rest >>> 7 != 0; rest >>>= 7) {
+      add((int) rest | 0x80);
+    }
+    add((int) rest);
+  }
+
+  void addDecimal(long number) {
+    int digits = 1;
+    for (long rest = number; rest >= 10; rest /= 10) {
+      digits++;
+    }
+    reserve(digits);
+    length += digits;
+    for (int at = length - 1; at >= length - digits; at--, number /= 10) {
+      array[at] = (byte) ('0' + number % 10);
+    }
+  }
+
+  void reserve(int more) {
+    if (length + more > array.length) {
+      array = Arrays.copyOf(array, Math.max(2 * array.length, length + more));
+    }
+  }
+
+  /** The running sums of what {@link #addSigned} wrote. */
+  static long[] sums(byte[] steps, int count) {
+    var sums = new long[count];
+    long sum = 0;
+    for (int i = 0, at = 0; i < count; i++) {
+      long coded = 0;
+      int shift = 0;
+      do {
+        coded |= (steps[at] & 0x7fL) << shift;
+        shift += 7;
+      } while (steps[at++] < 0);
+      sum += coded >>> 1 ^ -(coded & 1);
+      sums[i] = sum;
+    }
+    return sums;
+  }
+
+  static long word(byte[] bytes, int at) {
+    return (long) WORDS.get(bytes, at);
+  }
+
+  /** Looks at eight bytes a step, and gives {@code to} if the letter is not there. */
+  static int find(byte[] bytes, char letter, int from, int to) {
+    int at = from;
+    for (; at + Long.BYTES <= to; at += Long.BYTES) {
+      long differs = word(bytes, at) ^ ONES * letter;
+      long zeros = (differs - ONES) & ~differs & ONES << 7;
+      if (zeros != 0) {
+        return at + (Long.numberOfTrailingZeros(zeros) >>> 3);
+      }
+    }
+    while (at < to && bytes[at] != letter) {
+      at++;
+    }
+    return Math.min(at, to);
+  }
+}

@@ -1,0 +1,90 @@
+package latchkey.audit.disk;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+import latchkey.audit.Found;
+import latchkey.audit.Key;
+import latchkey.audit.Place;
+import latchkey.audit.Search;
+import latchkey.audit.VariedRecords;
+import latchkey.server.audit.Remasking;
+
+/**
+ * Times one member's part in searches of the files that {@link ManyRecords} wrote. Its arguments
+ * are their folder and, to pack them first, another folder for the result.
+ */
+public final class SearchBenchmark {
+  private SearchBenchmark() {}
+
+  public static void main(String[] args) throws Exception {
+    Zstandard.load();
+    Path folder = Path.of(args[args.length - 1]);
+    if (args.length > 1) {
+      pack(Path.of(args[0]), Files.createDirectories(folder));
+    }
+    try (var shelf = new Shelf(folder, 128 << 20, Space::of)) {
+      shelf.siftWith(Remasking.OF_COMMANDS);
+      shelf.start(new Retention() {});
+      while (shelf.stock().handle((_, failure) -> failure != null).join()) {
+        Thread.sleep(50);
+      }
+      long records = shelf.stock().join().held().count();
+      long bytes = filesIn(folder).stream().mapToLong(it -> it.toFile().length()).sum();
+      System.out.printf("%d records, %.1f bytes each%n", records, (double) bytes / records);
+      time(shelf, "absent word", List.of(), "reload");
+      time(shelf, "pattern", List.of(), "neighbor 10\\.7\\.7\\.\\d+ shut");
+      time(shelf, "device", List.of(new Key(Key.Kind.DEVICE, VariedRecords.device(22_500))), "");
+      time(shelf, "engineer", List.of(new Key(Key.Kind.USER, "engineer-3500")), "");
+      time(shelf, "absent user", List.of(new Key(Key.Kind.USER, "nobody")), "");
+    }
+  }
+
+  private static void pack(Path from, Path to) throws IOException {
+    var cpuNs = new LongAdder();
+    var records = new LongAdder();
+    filesIn(from).parallelStream()
+        .forEach(
+            file -> {
+              long beganNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+              Path packed = to.resolve(Encoding.COLUMNS.nameFor(file).getFileName());
+              try (var out = new BufferedOutputStream(Files.newOutputStream(packed))) {
+                Packing.pack(file, out, Remasking.OF_COMMANDS);
+                records.add(Archive.extentOf(file).ranges().count());
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+              cpuNs.add(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - beganNs);
+            });
+    System.out.printf("packed with %d ns of CPU a record%n", cpuNs.sum() / records.sum());
+  }
+
+  private static void time(Shelf shelf, String what, List<Key> keys, String command) {
+    var times = new StringBuilder();
+    long found = 0;
+    for (int run = 0; run < 3; run++) {
+      long beganNs = System.nanoTime();
+      found = 0;
+      for (var after = Optional.of(Place.before(0)); after.isPresent(); ) {
+        Found page =
+            shelf.search(new Search(keys, after.get(), Long.MAX_VALUE, 10_000, command, "")).join();
+        found += page.lines().lines().count();
+        after = page.through();
+      }
+      times.append(" %.2f".formatted((System.nanoTime() - beganNs) / 1e9));
+    }
+    System.out.printf("%s: %d found in%s s%n", what, found, times);
+  }
+
+  private static List<Path> filesIn(Path folder) throws IOException {
+    try (var files = Files.list(folder)) {
+      return files.filter(FileNumbers::isNumbered).toList();
+    }
+  }
+}
