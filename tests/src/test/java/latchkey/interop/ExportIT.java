@@ -134,7 +134,7 @@ class ExportIT {
     assertThat(changed.output())
         .startsWith("changed   west-server-0/%s/%d: in %s".formatted(last.run(), last.seq(), live));
 
-    lab.start(List.of("west-server-0"));
+    lab.start(List.of("west-server-0")); lab.awaitServing(SERVERS, TestFleet.PATIENCE);
     Patience.await(
         TestFleet.PATIENCE,
         () ->

@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 public final class Shelf implements Holder, Closeable {
   public static final String LIVE_FILE = "audit.jsonl";
 
-  private static final int READ_BYTES = 1 << 20;
+  
   private static final long SEARCH_NS = SECONDS.toNanos(1);
   private static final int WAITING_READS = 16;
   private static final int WAITING_INDEXES = 4;
@@ -63,7 +63,7 @@ public final class Shelf implements Holder, Closeable {
   private final Appender appender;
   private final Journal journal;
   private final Inflow inflow;
-  private final Parcels parcels;
+  private final Parcels parcels; private final Reading reading;
   private final Compression compression;
   private final long maxFileBytes;
   private final ExecutorService segmentWriters =
@@ -98,7 +98,7 @@ public final class Shelf implements Holder, Closeable {
     appender = new Appender(catalogue, file, room, writer);
     journal = new Journal(folder);
     inflow = new Inflow(catalogue, room, journal, segmentWriters);
-    parcels = new Parcels(catalogue);
+    parcels = new Parcels(catalogue); reading = new Reading(catalogue);
     compression = new Compression(catalogue);
   }
 
@@ -220,7 +220,7 @@ public final class Shelf implements Holder, Closeable {
 
   @Override
   public CompletableFuture<Batch> read(Ranges wanted) {
-    return onceLoaded(reader, () -> Batch.of(first(wanted)));
+    return onceLoaded(reader, () -> reading.first(wanted));
   }
 
   @Override
@@ -262,45 +262,6 @@ public final class Shelf implements Holder, Closeable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-  }
-
-  private List<Stored> first(Ranges wanted) throws IOException {
-    Volume volume = catalogue.holding(wanted).orElse(null);
-    if (volume == null) {
-      return List.of();
-    }
-    try (Pages pages = volume.open()) {
-      return first(wanted, pages);
-    } catch (IOException e) {
-      catalogue.unreadable(volume, e);
-      throw e;
-    }
-  }
-
-  private static List<Stored> first(Ranges wanted, Pages pages) throws IOException {
-    var records = new ArrayList<Stored>();
-    long bytes = 0;
-    for (Page page : pages.all()) {
-      if (!page.extent().ranges().overlaps(wanted)) {
-        continue;
-      }
-      String lines = new String(linesWith(wanted, pages, page), ISO_8859_1);
-      Stored.parseAll(lines).stream().filter(wanted::contains).forEach(records::add);
-      bytes += lines.length();
-      if (bytes >= READ_BYTES || pages.encoding() == Encoding.COLUMNS) {
-        break;
-      }
-    }
-    return records;
-  }
-
-  private static byte[] linesWith(Ranges wanted, Pages pages, Page page) throws IOException {
-    if (pages.encoding() != Encoding.COLUMNS) {
-      return pages.read(page);
-    }
-    var rows = pages.columns(page).everyRow();
-    rows.keepOnly(wanted);
-    return rows.firstLines(READ_BYTES);
   }
 
   private boolean hasLoaded() {
