@@ -1,5 +1,10 @@
 package latchkey.export;
 
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
@@ -45,6 +50,9 @@ final class Exporter implements Runnable {
 
   /** Whether that allows for what was owed when this process began. */
   private volatile boolean hasLooked;
+
+  /** Reads a backlog's next batch while the last is sent. Its thread lasts only as long as that. */
+  private final ExecutorService reader = new ThreadPoolExecutor(0, 1, 1, MINUTES, new LinkedBlockingQueue<>(), Exporters.THREADS);
 
   private int failures;
   private long nextComplaintNs;
@@ -101,7 +109,7 @@ final class Exporter implements Runnable {
       }
     } catch (InterruptedException stopping) {
       // What is unconfirmed is sent again after the next start.
-    }
+ } finally { reader.shutdownNow(); }
   }
 
   private void deliverTo(Sink sink) throws IOException, InterruptedException {
@@ -123,17 +131,28 @@ final class Exporter implements Runnable {
     long endNs = System.nanoTime() + MILLISECONDS.toNanos(roundMs);
     long gapMs = roundMs / LOOKS;
     Ranges sent = Ranges.union(unconfirmed.stream().map(Extent::ranges).toList());
+    Future<Batch> ahead = null;
     do {
       long recentMs = trail.nowMs() - gapMs;
-      Batch batch = next(sent);
+      Batch batch = ahead == null ? next(sent) : resultOf(ahead);
+      Ranges withIt = sent.plus(batch.ranges());
+      sent = withIt;
+      boolean caughtUp = batch.isEmpty() || batch.extent().newestMs() >= recentMs;
+      ahead = caughtUp || System.nanoTime() - endNs >= 0 ? null : reader.submit(() -> next(withIt));
       if (!batch.isEmpty()) {
         unconfirmed.add(batch.extent());
-        sent = sent.plus(batch.ranges());
         sink.send(isMaskedAlready(batch) ? batch : remasking.apply(batch));
       }
-      boolean caughtUp = batch.isEmpty() || batch.extent().newestMs() >= recentMs;
       Thread.sleep(caughtUp ? gapMs : 0);
-    } while (System.nanoTime() - endNs < 0);
+    } while (ahead != null || System.nanoTime() - endNs < 0);
+  }
+
+  private static Batch resultOf(Future<Batch> read) throws IOException, InterruptedException {
+    try {
+      return read.get();
+    } catch (ExecutionException e) {
+      throw new IOException("cannot read ahead", e.getCause());
+    }
   }
 
   private Batch next(Ranges sent) throws IOException {

@@ -30,7 +30,7 @@ public final class Exporters implements AutoCloseable {
   private static final long SAVE_GAP_MS = 1000;
 
   /** They yield the CPU to devices' requests, and so do the threads that they start. */
-  private static final ThreadFactory THREADS =
+  static final ThreadFactory THREADS =
       Priority.lowered(Thread.ofPlatform().daemon().name("export-", 0).factory());
 
   private final Trail trail;

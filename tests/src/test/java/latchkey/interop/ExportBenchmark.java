@@ -1,5 +1,6 @@
 package latchkey.interop;
 
+import latchkey.audit.disk.AuditFiles;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,7 +33,7 @@ import latchkey.server.audit.Remasking;
 
 /**
  * Writes records to a server's audit log at a fixed rate, and prints each second how far behind a
- * real sink is. The sink is killed for a while. The arguments are the sink and the rate.
+ * real sink is. The arguments are the sink, the rate, and perhaps a folder of closed files to catch up with. Without those, the sink is killed for a while.
  */
 final class ExportBenchmark {
   private static final int KILL_AT_S = 30;
@@ -46,6 +47,13 @@ final class ExportBenchmark {
     Path dir = Files.createTempDirectory("export");
     var files = Certificates.write(dir, Daemon.HOST);
     var metrics = new PrometheusRegistry();
+    boolean hasBacklog = args.length > 2;
+    if (hasBacklog) {
+      Path folder = Files.createDirectory(dir.resolve("audit"));
+      for (Path file : AuditFiles.in(Path.of(args[2])).files()) {
+        Files.copy(file, folder.resolve(file.getFileName()));
+      }
+    }
     try (Daemon sink =
             args[0].equals("kafka") ? new KafkaBroker(dir, files) : new Rsyslog(dir, files);
         var shelf = new Shelf(dir.resolve("audit"), 128 << 20, Space::of);
@@ -64,19 +72,22 @@ final class ExportBenchmark {
       sink.start();
       sink.awaitListening();
       shelf.start(new Retention() {});
+      while (shelf.stock().handle((_, failure) -> failure != null).join()) {
+        Thread.sleep(50);
+      }
       exporters.start();
-      run(sink, writer, metrics, Integer.parseInt(args[1]));
+      run(sink, writer, metrics, Integer.parseInt(args[1]), hasBacklog);
     } finally {
       Folders.delete(dir);
     }
   }
 
   private static void run(
-      Daemon sink, AuditWriter writer, PrometheusRegistry metrics, int perSecond)
+      Daemon sink, AuditWriter writer, PrometheusRegistry metrics, int perSecond, boolean hasBacklog)
       throws IOException, InterruptedException {
     var random = new Random(1);
     long startNs = System.nanoTime();
-    for (int second = 0; second < END_AT_S; second++) {
+    for (int second = 0; second < (hasBacklog ? KILL_AT_S : END_AT_S); second++) {
       if (second == KILL_AT_S) {
         sink.kill();
       } else if (second == RESTART_AT_S) {

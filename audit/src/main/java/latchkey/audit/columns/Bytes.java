@@ -9,7 +9,8 @@ import java.util.Arrays;
 /** A buffer that grows, and is used again. */
 final class Bytes {
   private static final VarHandle WORDS = byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
-  private static final long ONES = 0x0101_0101_0101_0101L;
+  private static final int MOST_DIGITS = 19;
+private static final long ONES = 0x0101_0101_0101_0101L;
   private static final long MIX = 0x9e37_79b9_7f4a_7c15L;
 
   byte[] array = new byte[256];
@@ -37,13 +38,16 @@ final class Bytes {
 
   void addDecimal(long number) {
     int digits = 1;
-    for (long rest = number; rest >= 10; rest /= 10) {
+    for (long bound = 10; digits < MOST_DIGITS && number >= bound; bound *= 10) {
       digits++;
     }
     reserve(digits);
     length += digits;
-    for (int at = length - 1; at >= length - digits; at--, number /= 10) {
-      array[at] = (byte) ('0' + number % 10);
+    long rest = number;
+    for (int at = length - 1; at >= length - digits; at--) {
+      long next = rest / 10;
+      array[at] = (byte) ('0' + rest - 10 * next);
+      rest = next;
     }
   }
 

@@ -1,5 +1,6 @@
 package latchkey.server.audit;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.List;
@@ -62,8 +63,17 @@ public final class Remasking {
 
   /** The same records, under the same numbers. */
   public Batch apply(Batch batch) {
-    List<String> lines = batch.records().stream().map(Stored::json).map(this::apply).toList();
-    return new Batch(batch.extent(), String.join("\n", lines) + '\n');
+    String lines = batch.lines();
+    byte[] ascii = lines.getBytes(ISO_8859_1);
+    var changed = new StringBuilder(0);
+    int copied = 0;
+    for (int start = 0, end; (end = lines.indexOf('\n', start)) >= 0; start = end + 1) {
+      if (!isClean(lines, ascii, start, end)) {
+        changed.append(lines, copied, start).append(maskEachField(lines.substring(start, end)));
+        copied = end;
+      }
+    }
+    return copied == 0 ? batch : new Batch(batch.extent(), changed.append(lines, copied, lines.length()).toString());
   }
 
   /** Whether this would mask more of a stored command, on some platform. It has no escapes. */
@@ -78,7 +88,37 @@ public final class Remasking {
 
   /** A record with nothing to mask keeps its bytes. */
   public String apply(String record) {
-    Supplier<Grammar> grammar = () -> grammarOf(record);
+    return isClean(record, record.getBytes(ISO_8859_1), 0, record.length()) ? record : maskEachField(record);
+  }
+
+  /** True of most records. A value with an escape is left to {@link #maskEachField}. */
+  private static boolean isClean(String text, byte[] ascii, int start, int end) {
+    if (text.indexOf('\\', start, end) >= 0 ) {
+      return false;
+    }
+    int at = text.indexOf(',', start, end);
+    while (at >= 0 && text.startsWith(BEFORE_NAME, at)) {
+      int name = at + BEFORE_NAME.length();
+      int nameEnd = text.indexOf('"', name, end);
+      int value = nameEnd + BEFORE_VALUE.length();
+      int valueEnd = nameEnd >= 0 && text.startsWith(BEFORE_VALUE, nameEnd) ? text.indexOf('"', value, end) : -1;
+      if (valueEnd < 0 || !isAscii(ascii, value, valueEnd) || !Redaction.isClean(text.substring(name, nameEnd), ascii, value, valueEnd)) {
+        return false;
+      }
+      at = valueEnd + 1;
+    }
+    return at == end - 1;
+  }
+
+  private static boolean isAscii(byte[] text, int from, int to) {
+    int bits = 0;
+    for (int at = from; at < to; at++) {
+      bits |= text[at];
+    }
+    return bits >= 0;
+  }
+
+  private String maskEachField(String record) { Supplier<Grammar> grammar = () -> grammarOf(record);
     var changed = new StringBuilder(0);
     int copied = 0;
     for (int at = 0; (at = record.indexOf(BEFORE_NAME, at)) >= 0; ) {

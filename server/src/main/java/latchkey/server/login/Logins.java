@@ -1,5 +1,9 @@
 package latchkey.server.login;
 
+import static java.util.stream.Collectors.joining;
+import latchkey.model.policy.Role;
+import latchkey.model.policy.Rights;
+import latchkey.model.policy.Occasion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -300,7 +304,8 @@ public final class Logins {
   private CompletableFuture<Redemption> audited(
       Asker asker, @Nullable Token token, Redemption redemption, long startMs) {
     Refusal refusal = redemption.refusal().orElse(null);
-    String[] fields = fields(asker, refusal == null ? "ok" : refusal.code(), redemption);
+    String roles = refusal == null && token != null ? rolesOf(asker, token) : "";
+    String[] fields = fields(asker, refusal == null ? "ok" : refusal.code(), redemption, roles, startMs);
     if (refusal == Refusal.NOT_A_TOKEN || refusal == Refusal.UNKNOWN_TOKEN) {
       core.audit.noteStranger(asker.device().name(), "redeem", fields);
     } else if (refusal == Refusal.ALREADY_USED || (refusal != null && redemption.resend())) {
@@ -329,7 +334,7 @@ public final class Logins {
               (_, failure) -> {
                 if (failure != null) {
                   core.audit.note(
-                      "redeem", fields(asker, Refused.reasonOf(failure).code(), redemption));
+                      "redeem", fields(asker, Refused.reasonOf(failure).code(), redemption, "", startMs));
                 }
               });
     }
@@ -348,7 +353,14 @@ public final class Logins {
         attempt);
   }
 
-  private String[] fields(Asker asker, String outcome, Redemption redemption) {
+  /** As this server has them. The shard may have been a change ahead. */
+  private String rolesOf(Asker asker, Token token) {
+    Occasion occasion = asker.occasion(core.lease.timeMs()).inAnEmergency(token.isForAnEmergency());
+    Rights rights = core.view().estate().rights(asker.line().user(), asker.line().device(), occasion);
+    return rights == null ? "" : rights.roles().stream().map(Role::name).collect(joining(" "));
+  }
+
+  private String[] fields(Asker asker, String outcome, Redemption redemption, String roles, long startMs) {
     return asker.auditFields(
         "outcome",
         outcome,
@@ -360,7 +372,7 @@ public final class Logins {
         "token",
         redemption.tokenId(),
         "resend",
-        redemption.resend() ? "true" : "");
+        redemption.resend() ? "true" : "", "roles", roles, "took_ms", Long.toString(core.loop.monotonicMs() - startMs));
   }
 
   /** What the copies of one request from a device have in common. Shards keep its hash. */

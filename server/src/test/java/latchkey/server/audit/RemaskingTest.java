@@ -1,5 +1,8 @@
 package latchkey.server.audit;
 
+import latchkey.audit.Stored;
+import latchkey.audit.Batch;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import latchkey.audit.Records;
@@ -39,7 +42,15 @@ class RemaskingTest {
     assertThat(remasking.apply(record("password \\q hunter2"))).isEqualTo(record("[damaged]"));
   }
 
-  private static String record(String command) {
+  @Test
+  void theShortCutOfABatchMasksWhatEachRecordWould() {
+    List<String> commands = List.of("show version", "enable secret abc", "show run", "a \\\" key x", "copy ftp://b:pw@h/x y");
+    Batch batch = Batch.of(commands.stream().map(it -> Stored.parse(record(it))).toList());
+    assertThat(remasking.apply(batch).lines().lines()).containsExactly(
+        record("show version"), record("enable secret [secret]"), record("show run"), remasking.apply(record(commands.get(3))), record("copy ftp://b:[secret]@h/x y"));
+  }
+
+private static String record(String command) {
     String fields = Records.command("a", "d") + ",\"command\":\"" + command + '"';
     return Records.of("s", "0old", 1, 0, fields).json();
   }
