@@ -33,7 +33,15 @@ final class Packing {
   /** By then the other members have the end of a segment, which they can get only as lines. */
   private static final Duration LEAST_AGE = Duration.ofSeconds(5);
 
-  private static final String DRAFT = "packing.draft";
+  /**
+   * Packing takes about 3 µs a record, so it is left until after a peak: while a folder takes more
+   * records a second than this, a file waits for up to {@link #LONGEST_WAIT}.
+   */
+  private static final long BUSY_RATE = 10_000;
+
+  private static final Duration LONGEST_WAIT = Duration.ofHours(1);
+
+private static final String DRAFT = "packing.draft";
 
   private record Job(Volume volume, Path source, Future<?> written) {}
 
@@ -43,6 +51,12 @@ final class Packing {
   private final Path draft;
   private final Set<Path> unusual = new HashSet<>();
   private @Nullable Job job;
+
+  /** How many records the folder held a few seconds ago, and whether they were coming fast then. */
+  private long held = Long.MAX_VALUE;
+
+  private long heldAtNs = System.nanoTime() - LEAST_AGE.toNanos();
+  private boolean isBusy;
 
   Packing(Catalogue catalogue, ExecutorService thread, Supplier<Sifter.Masking> masking) {
     this.catalogue = catalogue;
@@ -64,17 +78,16 @@ final class Packing {
       return;
     }
     job = null;
-    try {
-      if (last != null) {
-        finish(last);
+    try { if (last != null) { finish(last); } } finally {
+      if (last != null || held == Long.MAX_VALUE) {
+        Files.deleteIfExists(draft); // At first it may be an earlier process's.
       }
-    } finally {
-      Files.deleteIfExists(draft);
     }
-    for (Volume volume : catalogue.closed().reversed()) {
+    noteTheRate();
+for (Volume volume : catalogue.closed().reversed()) {
       if (isDue(volume)) {
         Path source = volume.path();
-        Files.createFile(draft, RotatingFile.PERMISSIONS);
+        Files.deleteIfExists(draft); Files.createFile(draft, RotatingFile.PERMISSIONS);
         job = new Job(volume, source, thread.submit(() -> writeDraft(source)));
         return;
       }
@@ -110,13 +123,23 @@ final class Packing {
     }
   }
 
-  private boolean isDue(Volume volume) throws IOException {
+  private void noteTheRate() {
+    Duration passed = Duration.ofNanos(System.nanoTime() - heldAtNs);
+    if (passed.compareTo(LEAST_AGE) >= 0) {
+      long now = catalogue.held().count();
+      isBusy = now - held > BUSY_RATE * passed.toSeconds();
+      held = now;
+      heldAtNs += passed.toNanos();
+    }
+  }
+
+private boolean isDue(Volume volume) throws IOException {
     return volume.isIndexed()
         && volume.encoding() == Encoding.FRAMES
         && !volume.isMixed()
         && volume.extent().ranges().count() >= LEAST_RECORDS
         && !unusual.contains(volume.path())
-        && volume.indexedFor().compareTo(LEAST_AGE) >= 0
+        && volume.indexedFor().compareTo(isBusy ? LONGEST_WAIT : LEAST_AGE) >= 0
         && volume.isAtRest();
   }
 

@@ -45,7 +45,7 @@ public final class SearchBenchmark {
       time(shelf, "absent word", List.of(), "reload");
       time(shelf, "pattern", List.of(), "neighbor 10\\.7\\.7\\.\\d+ shut");
       time(shelf, "device", List.of(new Key(Key.Kind.DEVICE, VariedRecords.device(22_500))), "");
-      time(shelf, "engineer", List.of(new Key(Key.Kind.USER, "engineer-3500")), "");
+      time(shelf, "engineer", List.of(new Key(Key.Kind.USER, "engineer-350")), "");
       time(shelf, "absent user", List.of(new Key(Key.Kind.USER, "nobody")), "");
       count(shelf);
     }
@@ -82,7 +82,7 @@ public final class SearchBenchmark {
         found += page.lines().lines().count();
         after = page.through();
       }
-      times.append(" %.2f".formatted((System.nanoTime() - beganNs) / 1e9));
+      times.append(" %.3f".formatted((System.nanoTime() - beganNs) / 1e9));
     }
     System.out.printf("%s: %d found in%s s%n", what, found, times);
   }
