@@ -6,6 +6,7 @@ users hold thousands of combinations of roles. A fifth of the teams may only loo
 
 import random
 import secrets
+import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -171,6 +172,20 @@ def apply(api: logins.Api, lab: Json, jobs: list[Json], devices: list[Json]) -> 
             for n, device in enumerate(devices)
         ],
     )
+
+
+def change_grants(api: logins.Api, lab: Json, seconds: float) -> None:
+    """Gives a team a further role like its own each second, which changes no right answer."""
+    admin, start = api.sign_in(lab["admin_key"]), time.monotonic()
+    for n in range(int(seconds)):
+        grant = {
+            "name": f"further-{n}",
+            "role": f"role-{n % ROLES}",
+            "principal_groups": [f"team-{n % TEAMS}"],
+            "device_groups": [f"class-{n % CLASSES}"],
+        }
+        api.post("/v1/changes", {"request_id": secrets.token_hex(16), "grants": [grant]}, admin)
+        time.sleep(max(0, start + n + 1 - time.monotonic()))
 
 
 def tables(api: logins.Api, lab: Json, devices: list[Json]) -> dict[str, list[list[str]]]:

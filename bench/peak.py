@@ -233,13 +233,15 @@ def measure_latchkey(args: argparse.Namespace, lab: Json) -> Json:
 
     server, roles = region["servers"][0], {"server": pids("servers"), "stores": pids("stores")}
     ports = ["-p", port_of(server["tacacs"]), "-a", port_of(server["api"])]
-    return measure(
-        args,
-        "Latchkey",
-        roles,
-        *ports,
-        meanwhile=lambda seconds: sign_ins.run(lab, args.sign_ins, seconds),
-    )
+    ports += ["-R", port_of(server["radius"])] * args.radius
+
+    def meanwhile(seconds: float) -> None:
+        if args.grant_changes:
+            carrier.change_grants(logins.Api(lab, server), lab, seconds)
+        else:
+            sign_ins.run(lab, args.sign_ins, seconds)
+
+    return measure(args, "Latchkey", roles, *ports, meanwhile=meanwhile)
 
 
 def measure_limit(args: argparse.Namespace, key: str) -> Json:
@@ -270,6 +272,8 @@ def arguments() -> argparse.Namespace:
     add("--seconds", type=float, default=20, help="measured seconds")
     add("--sign-ins", type=float, default=0, help="by password and code, a second, while measured")
     add("--timed-grants", type=int, default=0, help="added to the policy")
+    add("--grant-changes", action="store_true", help="one each second, while measured")
+    add("--radius", action="store_true", help="each session is a RADIUS login and two records")
     add("--only", choices=["latchkey", "limit"])
     add("--dir", type=Path, help="keep the lab's files and logs in this new folder")
     add("--no-rest", action="store_true", help="do not wait for closed connections to expire")
