@@ -28,6 +28,8 @@ public final class Request {
   private static final String PROGRAM = "cmd";
   private static final String WORD = "cmd-arg";
   private static final String SHELL = "shell";
+  private static final byte PROGRAM_AT = (byte) (PROGRAM.length() + 1);
+  private static final byte WORD_AT = (byte) (WORD.length() + 1);
 
   private final Text command = new Text();
   private final Text details = new Text();
@@ -35,6 +37,9 @@ public final class Request {
 
   /** Field n lies from {@code bounds[n]} to {@code bounds[n + 1]}. */
   private int[] bounds = {};
+
+  /** For each field, where its value starts if it is a part of the command, and otherwise 0. */
+  private byte[] wordStarts = {};
 
   private int fields;
   private int lengthsAt;
@@ -95,6 +100,7 @@ public final class Request {
     fields = CALLER_FIELDS + arguments;
     if (bounds.length <= fields) {
       bounds = new int[2 * fields];
+      wordStarts = new byte[bounds.length];
     }
     for (int field = 0; field < fields; field++) {
       bounds[field] = at;
@@ -105,7 +111,13 @@ public final class Request {
     while (at < length && body[at] == 0) {
       at++;
     }
-    return at == length;
+    if (at != length) {
+      return false;
+    }
+    for (int field = CALLER_FIELDS; field < fields; field++) {
+      wordStarts[field] = isNamed(field, WORD) ? WORD_AT : isNamed(field, PROGRAM) ? PROGRAM_AT : 0;
+    }
+    return true;
   }
 
   /** One that stays as it is. Only one thread at a time may use it. */
@@ -113,6 +125,7 @@ public final class Request {
     var copy = new Request();
     copy.body = Arrays.copyOf(body, bounds[fields]);
     copy.bounds = Arrays.copyOf(bounds, fields + 1);
+    copy.wordStarts = Arrays.copyOf(wordStarts, fields + 1);
     copy.fields = fields;
     copy.lengthsAt = lengthsAt;
     copy.sessionId = sessionId;
@@ -221,9 +234,9 @@ public final class Request {
     int program = programField();
     for (int field = CALLER_FIELDS; field < fields; field++) {
       if (field == program) {
-        words.addFirst(text(field, wordStart(field)));
-      } else if (namesAProgram(field) || isNamed(field, WORD)) {
-        words.add(text(field, wordStart(field)));
+        words.addFirst(text(field, wordStarts[field]));
+      } else if (namesAProgram(field) || wordStarts[field] == WORD_AT) {
+        words.add(text(field, wordStarts[field]));
       }
     }
     return words;
@@ -233,7 +246,7 @@ public final class Request {
   public List<String> withoutCommand() {
     var others = new ArrayList<String>(fields);
     for (int field = CALLER_FIELDS; field < fields; field++) {
-      if (wordStart(field) == 0) {
+      if (wordStarts[field] == 0) {
         others.add(text(field, 0));
       }
     }
@@ -244,17 +257,17 @@ public final class Request {
   public Text details() {
     details.clear();
     for (int field = CALLER_FIELDS; field < fields; field++) {
-      if (wordStart(field) == 0) {
+      if (wordStarts[field] == 0) {
         details.add(body, bounds[field], bounds[field + 1]);
       }
     }
     return details;
   }
 
-  /** Whether it has a mandatory argument, {@code name=value}, with none of these names. */
+  /** Whether it has a mandatory argument, {@code name=value}, outside its command and with none of these names. */
   boolean requiresMoreThan(String[] names) {
     for (int field = CALLER_FIELDS; field < fields; field++) {
-      if (!isAmong(field, names) && isMandatory(field)) {
+      if (wordStarts[field] == 0 && !isAmong(field, names) && isMandatory(field)) {
         return true;
       }
     }
@@ -299,21 +312,14 @@ public final class Request {
   }
 
   private boolean namesAProgram(int field) {
-    return isNamed(field, PROGRAM) && lengthOf(field) > PROGRAM.length() + 1;
+    return wordStarts[field] == PROGRAM_AT && lengthOf(field) > PROGRAM_AT;
   }
 
   private void addWord(int field) {
-    int start = wordStart(field);
+    int start = wordStarts[field];
     if (start > 0 && start < lengthOf(field)) {
       command.add(body, bounds[field] + start, bounds[field + 1]);
     }
-  }
-
-  /** Where the value starts in an argument that is part of the command, and 0 in any other. */
-  private int wordStart(int field) {
-    return isNamed(field, WORD)
-        ? WORD.length() + 1
-        : isNamed(field, PROGRAM) ? PROGRAM.length() + 1 : 0;
   }
 
   /** An argument is {@code name=value} or, if it is optional, {@code name*value}. */

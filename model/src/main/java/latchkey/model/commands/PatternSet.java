@@ -5,7 +5,6 @@ import static latchkey.model.commands.Re2Program.NO_LETTER;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -60,6 +59,9 @@ public final class PatternSet {
   /** The number of the pattern that each step belongs to, by the index of its first step. */
   private final NavigableMap<Integer, Integer> numbers = new TreeMap<>();
 
+  /** Without any, the letter before a state makes no difference to it. */
+  private final boolean hasConditions;
+
   private final Position start;
   private final Cache<Automaton> kept = new Cache<>(this::newAutomaton);
 
@@ -82,6 +84,7 @@ public final class PatternSet {
           }
         });
     steps = all.toArray(Step[]::new);
+    hasConditions = all.stream().anyMatch(step -> step.kind() == Kind.CONDITION);
     start = new Position(starts.stream().toArray(), NO_LETTER);
   }
 
@@ -164,14 +167,9 @@ public final class PatternSet {
 
   /** The state that it leaves may be from an automaton that has been dropped since. */
   private int follow(Automaton known, State from, int letter) {
-    var reached = new BitSet();
-    for (Step step : open(from.position(), letter)) {
-      if (step.kind() == Kind.LETTER && step.takes(letter)) {
-        reached.set(step.next());
-      }
-    }
+    int[] reached = reach(from.position(), letter).after(letter, steps);
     int last = known.add(from);
-    var position = new Position(reached.stream().toArray(), standInFor(letter));
+    var position = new Position(reached, hasConditions ? standInFor(letter) : NO_LETTER);
     int next = known.numberOf(position);
     if (next == Automaton.UNKNOWN) {
       next = known.add(stateAt(position));
@@ -182,46 +180,14 @@ public final class PatternSet {
 
   private State stateAt(Position position) {
     // Whatever comes next, no more steps are visited than if every condition held.
-    int work = position.steps().length + open(position.steps(), -1).size();
-    int[] matches =
-        open(position, NO_LETTER).stream()
-            .filter(step -> step.kind() == Kind.MATCH)
-            .mapToInt(Step::argument)
-            .sorted()
-            .toArray();
-    return new State(position, work, matches);
+    int work = position.steps().length + Reach.from(position.steps(), steps, -1).size();
+    return new State(position, work, reach(position, NO_LETTER).matches(steps));
   }
 
   /** Every step that can be reached from here without reading the letter that comes next. */
-  private List<Step> open(Position position, int nextLetter) {
-    return open(position.steps(), Re2Program.conditionsBetween(position.lastLetter(), nextLetter));
-  }
-
-  private List<Step> open(int[] from, int conditions) {
-    var seen = new BitSet();
-    var found = new ArrayList<Step>();
-    for (int index : from) {
-      visit(index, seen, found);
-    }
-    for (int i = 0; i < found.size(); i++) {
-      Step step = found.get(i);
-      if (step.kind() == Kind.FORK) {
-        visit(step.argument(), seen, found);
-      }
-      if (step.kind() == Kind.FORK
-          || step.kind() == Kind.SKIP
-          || (step.kind() == Kind.CONDITION && (step.argument() & ~conditions) == 0)) {
-        visit(step.next(), seen, found);
-      }
-    }
-    return found;
-  }
-
-  private void visit(int index, BitSet seen, List<Step> found) {
-    if (!seen.get(index)) {
-      seen.set(index);
-      found.add(steps[index]);
-    }
+  private Reach reach(Position position, int nextLetter) {
+    int conditions = Re2Program.conditionsBetween(position.lastLetter(), nextLetter);
+    return Reach.from(position.steps(), steps, conditions);
   }
 
   /** A letter that meets the same conditions, so that few states differ by it alone. */

@@ -22,8 +22,8 @@ final class GrantIndex {
 
   private final SortedMap<String, Grant> grants;
 
-  /** By principal group, and then by device group. Later indexes share the inner maps. */
-  private final Map<String, Map<String, Set<String>>> roles;
+  /** By principal group. Later indexes share the values. */
+  private final Map<String, RolesByDevices> roles;
 
   final NarrowGrants narrow;
 
@@ -32,7 +32,7 @@ final class GrantIndex {
 
   private GrantIndex(
       SortedMap<String, Grant> grants,
-      Map<String, Map<String, Set<String>>> roles,
+      Map<String, RolesByDevices> roles,
       NarrowGrants narrow,
       Set<String> named) {
     this.grants = grants;
@@ -50,7 +50,7 @@ final class GrantIndex {
     List<Grant> changed = changesTo(next);
     var groups = new HashSet<String>();
     changed.stream().filter(Grant::isPlain).forEach(it -> groups.addAll(it.principalGroups()));
-    Map<String, Map<String, Set<String>>> nextRoles =
+    Map<String, RolesByDevices> nextRoles =
         groups.isEmpty() ? roles : rolesIn(next, groups);
     if (changed.stream().allMatch(Grant::isPlain)) {
       return new GrantIndex(next, nextRoles, narrow, named);
@@ -90,20 +90,22 @@ final class GrantIndex {
   }
 
   /** Works out these groups of principals again. */
-  private Map<String, Map<String, Set<String>>> rolesIn(
+  private Map<String, RolesByDevices> rolesIn(
       SortedMap<String, Grant> next, Set<String> groups) {
-    var all = new HashMap<>(roles);
-    groups.forEach(all::remove);
+    var found = new HashMap<String, Map<String, Set<String>>>();
     for (Grant grant : next.values()) {
       for (String principals : grant.principalGroups()) {
         if (groups.contains(principals) && grant.isPlain()) {
-          var byDevices = all.computeIfAbsent(principals, _ -> new HashMap<>());
+          var byDevices = found.computeIfAbsent(principals, _ -> new HashMap<>());
           for (String devices : grant.deviceGroups()) {
             byDevices.computeIfAbsent(devices, _ -> new HashSet<>(2)).add(grant.role());
           }
         }
       }
     }
+    var all = new HashMap<>(roles);
+    groups.forEach(all::remove);
+    found.forEach((group, byDevices) -> all.put(group, new RolesByDevices(byDevices)));
     return all;
   }
 
@@ -112,28 +114,29 @@ final class GrantIndex {
     if (!principal.takesGrants()) {
       return Set.of();
     }
-    Set<String> held = rolesOf(Names.EVERYTHING, device.groups());
-    for (String group : principal.groups()) {
-      held = union(held, rolesOf(group, device.groups()));
+    Set<String> held = with(Set.of(), Names.EVERYTHING, device.groups());
+    for (int i = 0; i < principal.groups().size(); i++) {
+      held = with(held, principal.groups().get(i), device.groups());
     }
     return held;
   }
 
-  private Set<String> rolesOf(String principalGroup, List<String> deviceGroups) {
-    Map<String, Set<String>> byDevices = roles.getOrDefault(principalGroup, Map.of());
-    Set<String> held = byDevices.getOrDefault(Names.EVERYTHING, Set.of());
-    for (String group : deviceGroups) {
-      held = union(held, byDevices.getOrDefault(group, Set.of()));
+  private Set<String> with(Set<String> others, String principalGroup, List<String> deviceGroups) {
+    RolesByDevices byDevices = roles.getOrDefault(principalGroup, RolesByDevices.NONE);
+    Set<String> held = union(others, byDevices.on(Names.EVERYTHING));
+    for (int i = 0; i < deviceGroups.size(); i++) {
+      held = union(held, byDevices.on(deviceGroups.get(i)));
     }
     return held;
   }
 
   /** Makes a new set only if it must, since most principals hold one role on a device. */
   private static Set<String> union(Set<String> some, Set<String> more) {
-    if (some.isEmpty() || some.containsAll(more)) {
+    if (some.isEmpty() || more.isEmpty() || some.containsAll(more)) {
       return some.isEmpty() ? more : some;
     }
-    var both = new HashSet<>(some);
+    // The index's own sets are immutable, so a hash set is one that this look-up has made.
+    Set<String> both = some instanceof HashSet<String> ? some : new HashSet<>(some);
     both.addAll(more);
     return both;
   }

@@ -27,7 +27,7 @@ final class Attributes {
 
   /** False if there is no room for it. An empty command needs none. */
   boolean add(String choice) {
-    int room = MAX_LENGTH - valueOf("").length();
+    int room = MAX_LENGTH - before.length() - "()".length() - after.length();
     if (choice.isEmpty() || added.contains(choice)) {
       return true;
     }
