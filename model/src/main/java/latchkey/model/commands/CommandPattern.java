@@ -2,8 +2,11 @@ package latchkey.model.commands;
 
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import latchkey.model.Refused;
+import latchkey.runtime.Cache;
 
 /** A rule's pattern, known to be safe to compile and to match in a {@link PatternSet}. */
 public record CommandPattern(Re2Program program) {
@@ -14,9 +17,20 @@ public record CommandPattern(Re2Program program) {
 
   private static final int SNOWMAN = 0x2603;
 
+  /** Roles share many of their rules, and an edit of a role leaves most of them alone. */
+  private static final Cache<Map<String, CommandPattern>> KNOWN = new Cache<>(ConcurrentHashMap::new);
+
+  private static final long BYTES_PER_STEP = 100;
+
   /** Throws {@link Refused}, with a message that quotes nothing, if it is malformed or unsafe. */
   public static CommandPattern of(String text) {
-    return compile(text, MAX_STEPS, pattern -> new CommandPattern(Re2Program.of(pattern)));
+    CommandPattern known = KNOWN.get().get(text);
+    if (known == null) {
+      known = compile(text, MAX_STEPS, pattern -> new CommandPattern(Re2Program.of(pattern)));
+      KNOWN.get().put(text, known);
+      KNOWN.grewBy(text.length() + BYTES_PER_STEP * known.program().steps().size());
+    }
+    return known;
   }
 
   static <T> T compile(String text, int maxSteps, Function<Pattern, T> finish) {

@@ -126,6 +126,9 @@ public final class WarmUp implements Clients {
           warmUp.rounds,
           lines);
     }
+    if (!brief) {
+      PolicyWarmUp.start(() -> broker.view().estate().policy());
+    }
   }
 
   @Override
