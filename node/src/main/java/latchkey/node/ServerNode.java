@@ -62,7 +62,7 @@ import org.slf4j.LoggerFactory;
 public final class ServerNode {
   private static final Logger LOG = LoggerFactory.getLogger(ServerNode.class);
   private static final int CPUS = Runtime.getRuntime().availableProcessors();
-  private static final int MOST_DEVICE_THREADS = 8;
+  private static final int MOST_DEVICE_THREADS = Integer.getInteger("latchkey.threads", 8);
   private static final Duration SNAPSHOT_PATIENCE = Duration.ofSeconds(10);
 
   private static final long STALL_MS = 1000;

@@ -68,6 +68,7 @@ final class DeviceSocket implements Transport, Poller.Watcher {
 
   @Override
   public void ready() {
+    worker.served++;
     worker.batch.add(this);
   }
 

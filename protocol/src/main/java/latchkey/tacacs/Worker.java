@@ -108,6 +108,21 @@ final class Worker {
     poller.execute(() -> {});
   }
 
+  static volatile long napUs, exact;
+  long lastSleepNs;
+  boolean wasFull;
+  int served;
+  final latchkey.linux.AcceptQueue queue = new latchkey.linux.AcceptQueue();
+
+  static {
+    Thread.ofPlatform().daemon().name("switches").start(() -> {
+      while (true) {
+        try { long it = Long.parseLong(java.nio.file.Files.readString(java.nio.file.Path.of("/tmp/latchkey-nap")).strip()); napUs = it / 10 * 10; exact = it % 10; } catch (Exception e) { napUs = napUs + 0; }
+        LockSupport.parkNanos(50_000_000);
+      }
+    });
+  }
+
   private void release() {
     admission.releaseAll();
     batch.close();
@@ -127,11 +142,18 @@ final class Worker {
       LockSupport.parkNanos(MILLISECONDS.toNanos(1));
       return;
     }
+    if (napUs > 0 && lateTasks.isEmpty() && lastSleepNs < 1000 * napUs && !wasFull) {
+      LockSupport.parkNanos(1000 * napUs);
+    }
+    long t0 = System.nanoTime();
+    served = 0;
     if (poller.pollDescriptors(lateTasks.isEmpty() ? MILLISECONDS.toMicros(sleepMs) : 0)) {
       // Or each door, with all who wait at it, would count as one among thousands of busy sockets.
       doors.forEach(Door::ready);
     }
+    lastSleepNs = System.nanoTime() - t0;
     batch.serve();
+    wasFull = served >= 16;
     if (longestWaitMs >= 0) {
       long nowMs = monotonicMs();
       backlog.note(longestWaitMs, nowMs);
@@ -234,6 +256,9 @@ final class Worker {
 
     @Override
     public void ready() {
+      if (exact == 1) {
+        expected = Math.clamp(queue.length(listening), 1, Math.ceilDiv(ACCEPTS_PER_TURN, doors.size()));
+      }
       for (int taken = 0; isOpen && taken < expected; taken++) {
         int fd = sockets.accept(listening);
         if (fd >= 0) {
