@@ -59,7 +59,6 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   private final Publisher publisher;
   private final Notices notices = Notices.of(state.mirror());
   private final NamesUpgrade upgrade;
-  private final MarkPace markPace;
   private final MarkWindow markWindow;
   private final SilentRegions silentRegions;
   private final Gate progress;
@@ -99,8 +98,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
     service = new GroupService<>(around, members, replica, DirectoryRequest.CODEC, this);
     publisher = Publisher.of(state.mirror(), loop);
     upgrade = new NamesUpgrade(replica, state.mirror(), publisher);
-    markPace = new MarkPace(loop);
-    markWindow = new MarkWindow(loop);
+    markWindow = new MarkWindow(loop, state::level);
     silentRegions = new SilentRegions(around, state.mirror(), publisher, notices, post);
     progress = new Gate(loop);
     rescue = new AdminRescue(around, replica, state.mirror(), drop, audit);
@@ -285,16 +283,10 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
   }
 
   private CompletableFuture<Decision> submit(DirectoryCommand change) {
-    long cameAtMs = loop.monotonicMs();
     Supplier<CompletableFuture<Decision>> save = () -> upgrade.inTurn(() -> replica.submit(change));
-    return markPace
-        .turnOf(change)
-        .thenCompose(
-            _ ->
-                change instanceof DirectoryCommand.Proposed(Proposal.WriteMarks marks)
-                        && MarkPace.isBulk(marks)
-                    ? markWindow.inTurn(marks, cameAtMs, save)
-                    : save.get());
+    return change instanceof DirectoryCommand.Proposed(Proposal.WriteMarks marks)
+        ? markWindow.inTurn(marks, save)
+        : save.get();
   }
 
   private Applied applied() {

@@ -5,24 +5,32 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import latchkey.feed.Losses;
 import latchkey.model.Decision;
 import latchkey.model.Digest;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.runtime.Gate;
 import latchkey.runtime.Loop;
+import latchkey.wire.Level;
 
 /**
  * Holds a large batch of marks back until every connected region's servers have taken the earlier
- * ones. A lease needs the newest index, so a writer that outran them would stop their commands
- * (P10). Call it on the loop.
+ * ones. A writer that outran them would stop the requests that wait for their views (P10). Small
+ * requests pass. Call it on the loop.
  */
 final class MarkWindow {
+  private static final int LEAST_BULK = 500;
+
+  /** It leaves time for the commit before the server gives up. */
+  private static final long LONGEST_WAIT_MS = 3000;
+
   /** One server takes so many in a fraction of a lease. */
   private static final int MOST_MARKS = 15_000;
 
-  /** A region's servers may all share one machine. */
+  /** For servers whose leases wait for each mark. They may all share one machine. */
   private static final int MOST_OF_ALL_SERVERS = 300_000;
 
   /** A region whose rounds have stopped for so long holds nothing back. */
@@ -40,6 +48,7 @@ final class MarkWindow {
   }
 
   private final Loop loop;
+  private final IntSupplier level;
   private final Gate room;
   private final Map<String, Heard> regions = new HashMap<>();
   private final List<Batch> sent = new ArrayList<>();
@@ -49,7 +58,8 @@ final class MarkWindow {
 
   private long sentAtMs = Long.MIN_VALUE / 2;
 
-  MarkWindow(Loop loop) {
+  MarkWindow(Loop loop, IntSupplier level) {
+    this.level = level;
     this.loop = loop;
     room = new Gate(loop);
   }
@@ -64,16 +74,20 @@ final class MarkWindow {
    * So a region that takes nothing slows the writers, but never stops them.
    */
   CompletableFuture<Decision> inTurn(
-      Proposal.WriteMarks request, long cameAtMs, Supplier<CompletableFuture<Decision>> save) {
+      Proposal.WriteMarks request, Supplier<CompletableFuture<Decision>> save) {
+    int marks = request.marks().size();
+    if (marks < LEAST_BULK) {
+      return save.get();
+    }
     Digest id = request.origin().id();
     CompletableFuture<Decision> earlier = open.get(id);
     if (earlier != null) {
       // The directory answers a copy from its record of the first.
       return earlier.thenCompose(_ -> save.get());
     }
-    int marks = request.marks().size();
+    long cameAtMs = loop.monotonicMs();
     CompletableFuture<Decision> result =
-        room.await(() -> fits(marks), cameAtMs + MarkPace.LONGEST_WAIT_MS - loop.monotonicMs())
+        room.await(() -> fits(marks), LONGEST_WAIT_MS)
             .thenCompose(
                 fits -> {
                   if (!fits && sentAtMs > cameAtMs) {
@@ -103,9 +117,15 @@ final class MarkWindow {
                       .filter(it -> it.index > region.served())
                       .mapToInt(it -> it.marks)
                       .sum();
-              int most = Math.min(MOST_MARKS, MOST_OF_ALL_SERVERS / Math.max(1, region.servers()));
-              return lacking == 0 || lacking + marks <= most;
+              return lacking == 0 || lacking + marks <= mostLackedBy(region);
             });
+  }
+
+  /** A crowd that leases by losses takes several batches in one patch, for little more than one. */
+  private int mostLackedBy(Uptake region) {
+    return level.getAsInt() >= Level.of(Losses.class)
+        ? MOST_MARKS
+        : Math.min(MOST_MARKS, MOST_OF_ALL_SERVERS / Math.max(1, region.servers()));
   }
 
   private List<Uptake> connected() {

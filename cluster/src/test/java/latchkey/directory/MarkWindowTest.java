@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 
 class MarkWindowTest {
   private final StillLoop loop = new StillLoop(0);
-  private final MarkWindow window = new MarkWindow(loop);
+  private int level = 6;
+  private final MarkWindow window = new MarkWindow(loop, () -> level);
   private long index;
 
   @Test
@@ -39,6 +40,26 @@ class MarkWindowTest {
     assertThat(save(2)).isCompleted();
     assertThat(save(3)).isCompleted();
     assertThat(save(4)).isNotDone();
+  }
+
+  @Test
+  void soMayACrowdWhoseLeasesDoNotWaitForThem() {
+    level = 7;
+    hear("west", 0, 300);
+
+    assertThat(save(1)).isCompleted();
+    assertThat(save(2)).isCompleted();
+    assertThat(save(3)).isCompleted();
+    assertThat(save(4)).isNotDone();
+  }
+
+  @Test
+  void aSmallRequestPassesTheBatchesThatWait() {
+    hear("west", 0, 300);
+    save(1);
+
+    assertThat(save(2)).isNotDone();
+    assertThat(save(3, 499)).isCompleted();
   }
 
   @Test
@@ -68,12 +89,14 @@ class MarkWindowTest {
   }
 
   private CompletableFuture<Decision> save(int request) {
+    return save(request, 5000);
+  }
+
+  private CompletableFuture<Decision> save(int request, int count) {
     Digest id = Digest.of("request " + request);
     var origin = new Proposal.Origin(new SignIn("admin", 1, 1, 1, Long.MAX_VALUE), id, id);
-    var marks = nCopies(5000, Mark.revoke(Subject.principal("alice")));
+    var marks = nCopies(count, Mark.revoke(Subject.principal("alice")));
     return window.inTurn(
-        new Proposal.WriteMarks(origin, marks),
-        loop.monotonicMs(),
-        () -> completedFuture(new Saved(++index)));
+        new Proposal.WriteMarks(origin, marks), () -> completedFuture(new Saved(++index)));
   }
 }
