@@ -22,7 +22,9 @@ chance = random.Random(SEED)
 def read(server):
     while True:
         try:
-            return {it.name: it.read_bytes() for it in Path(server["snapshot_dir"]).glob("*.snapshot")}
+            return {
+                it.name: it.read_bytes() for it in Path(server["snapshot_dir"]).glob("*.snapshot")
+            }
         except FileNotFoundError:
             continue  # The server has just deleted an old one.
 

@@ -390,6 +390,17 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     ],
     "an-image-is-saved-as-an-increment": [("server/snapshot/Snapshots", "handedOver = null;", "")],
     "a-lost-page-is-kept-quiet": [("server/snapshot/PatchFile", "onLoss.accept(loss);", "")],
+    "pages-of-two-patches-mix": [("feed/PatchAssembly", "page.id() == first.id() &&", "")],
+    "a-patch-skips-a-page": [("feed/PatchAssembly", "&& page.number() == added", "")],
+    "a-patch-touches-no-line": [
+        ("feed/Mirror", "touches.touchAll(begun.first().touches(), next.index());", "")
+    ],
+    "a-patch-never-touches-everything": [
+        ("feed/Touches", "touched.set(slots.length(), everything > index);", "")
+    ],
+    "a-patch-crosses-an-image": [("feed/PatchPublisher", "starts.clear();", "")],
+    "a-member-takes-a-patch": [("feed/Mirror", "!takesPatches() ||", "")],
+    "a-patch-drops-its-chunks": [("feed/EncodedChunk", "return section.count();", "return 0;")],
     "a-patch-removes-nothing": [
         ("model/tables/Packed", "&& Arrays.binarySearch(patch.removed(), hash) < 0", "")
     ],
@@ -443,6 +454,13 @@ SCENARIOS = {
     "a-patch-fits-any-index": "feed.PatchTest",
     "an-image-is-saved-as-an-increment": "server.snapshot.PatchFileTest",
     "a-lost-page-is-kept-quiet": "server.snapshot.PatchFileTest",
+    "pages-of-two-patches-mix": "feed.PatchPublisherTest",
+    "a-patch-skips-a-page": "feed.PatchPublisherTest",
+    "a-patch-touches-no-line": "PatchesTest",
+    "a-patch-never-touches-everything": "feed.PatchPublisherTest",
+    "a-patch-crosses-an-image": "feed.PatchPublisherTest",
+    "a-member-takes-a-patch": "feed.PatchPublisherTest",
+    "a-patch-drops-its-chunks": "feed.PatchPublisherTest",
     "a-patch-removes-nothing": "feed.PatchTest",
     "a-patch-keeps-a-replaced-record": "feed.PatchTest",
     "a-patch-leaves-out-settled-marks": "feed.PatchTest",

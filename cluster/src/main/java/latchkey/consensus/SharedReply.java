@@ -13,6 +13,12 @@ public final class SharedReply {
     this.body = body;
   }
 
+  /** Encodes it now, on any thread, before it is handed to the loop. */
+  public SharedReply readyAt(int level) {
+    encodedAt(level);
+    return this;
+  }
+
   /** Nobody may change the bytes. */
   byte[] encodedAt(int level) {
     return byLevel.computeIfAbsent(level, _ -> Reply.CODEC.encode(Reply.of(body, level), level));

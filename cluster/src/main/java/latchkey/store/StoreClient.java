@@ -13,6 +13,7 @@ import latchkey.directory.SilentRegions;
 import latchkey.feed.Knowledge;
 import latchkey.feed.Notice;
 import latchkey.feed.Page;
+import latchkey.feed.Patch;
 import latchkey.feed.View;
 import latchkey.feed.Want;
 import latchkey.link.Lane;
@@ -47,6 +48,7 @@ import latchkey.store.witness.RegionReport;
 import latchkey.store.witness.Renewal;
 import latchkey.store.witness.ServerNote;
 import latchkey.wire.Feature;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How other processes ask one shard. Call it on the loop. No answer is {@link Refusal#NO_STORE}.
@@ -59,8 +61,11 @@ public final class StoreClient {
 
   private final GroupClient<StoreRequest> group;
   private final PageCalls<StoreRequest> pages;
+  private final Surroundings around;
+  private @Nullable PageCalls<StoreRequest> patches;
 
   public StoreClient(Surroundings around, Layout.Shard shard) {
+    this.around = around;
     List<String> members = around.layout().members(shard);
     group = new GroupClient<>(around, members, StoreRequest.CODEC, Refusal.NO_STORE);
     pages = new PageCalls<>(group);
@@ -276,6 +281,20 @@ public final class StoreClient {
   /** Of a witness. */
   public CompletableFuture<Page> fetch(String member, Want want) {
     return pages.fetch(member, new StoreRequest.Fetch(want));
+  }
+
+  /** The same for a server, which with no snapshot does not know the committed level yet. */
+  public CompletableFuture<Page> fetchPatches(String member, Want want) {
+    if (around.link().levelOf(member) < Patch.FIRST_LEVEL) {
+      return fetch(member, want);
+    }
+    if (patches == null) {
+      Surroundings raised = around.sendingAt(Patch.FIRST_LEVEL);
+      patches =
+          new PageCalls<>(
+              new GroupClient<>(raised, members(), StoreRequest.CODEC, Refusal.NO_STORE));
+    }
+    return patches.fetch(member, new StoreRequest.Fetch(want.orPatches()));
   }
 
   public <T> CompletableFuture<T> record(

@@ -140,26 +140,36 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
    * Starts a member, and returns what answers its links. Call it from any thread.
    *
    * @param builder the thread of its {@link Prebuilder}
+   * @param encoder the thread that makes its servers' patches
    */
   public static Service start(
       Surroundings around,
       Layout.Shard shard,
       ReplicatedLog log,
       Executor builder,
+      Executor encoder,
       long heapBytes,
       ServerMemory servers) {
     var member = new StoreMember(around, shard, log, builder, heapBytes);
-    around.loop().execute(() -> member.join(servers));
+    around.loop().execute(() -> member.join(encoder, servers));
     return member.service;
   }
 
-  private void join(ServerMemory servers) {
+  private void join(Executor encoder, ServerMemory servers) {
     Layout layout = around.layout();
     service.compareClocks(
         shard.isWitness() ? layout.directoryMembers() : layout.members(shard.witness()));
     if (shard.isWitness()) {
       witness =
-          new Witness(around, replica, state, this::commit, progress, mintGate::backlogMs, servers);
+          new Witness(
+              around,
+              replica,
+              state,
+              this::commit,
+              encoder,
+              progress,
+              mintGate::backlogMs,
+              servers);
       courier = new LockCourier(around, replica, state, this::clientOf);
     } else {
       new Follower(

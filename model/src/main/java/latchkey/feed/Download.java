@@ -79,6 +79,8 @@ public final class Download {
             new Want(some.reach(), 0, 0);
         case Page.Part part when part.number() + 1 < part.count() ->
             new Want(want.after(), part.index(), part.number() + 1);
+        case Page.Patched part when part.number() + 1 < part.count() ->
+            new Want(want.after(), part.id(), part.number() + 1);
         default -> null;
       };
     }

@@ -53,7 +53,8 @@ final class Drafts {
               Draft draft = usable(drafts.get(bulk), view);
               drafts.put(bulk, draft);
               try {
-                draft.advance(chunks, draft.refused ? 0 : CHUNKS_PER_STEP);
+                boolean comesAsAPatch = chunks.stream().anyMatch(EncodedChunk.class::isInstance);
+                draft.advance(chunks, draft.refused || comesAsAPatch ? 0 : CHUNKS_PER_STEP);
               } catch (Refused _) {
                 draft.refused = true; // The switch will start afresh, and meet the same refusal.
               }

@@ -4,6 +4,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import latchkey.model.Refused;
 import latchkey.model.marks.LocalLocks;
 import latchkey.model.marks.Marks;
@@ -26,6 +27,11 @@ public final class Mirror {
 
     /** The view was replaced as a whole. */
     void jumped(View view);
+
+    /** A patch has led to a later view of the same history. */
+    default void patched(View view) {
+      jumped(view);
+    }
   }
 
   private static final Codec<Page.Part> PARTS = Codec.of(Page.Part.class);
@@ -43,6 +49,7 @@ public final class Mirror {
   private final List<Page.Part> collected = new ArrayList<>();
 
   private Image.@Nullable Assembly assembly;
+  private @Nullable PatchAssembly patch;
   private volatile View view = View.EMPTY;
 
   /** Those that reach beyond the notices, in their order. */
@@ -85,17 +92,11 @@ public final class Mirror {
     return workshop;
   }
 
-  /** Moves to the next view of its workshop's, which came by this delta or else as a whole. */
-  void adopt(View next, byte @Nullable [] delta) {
-    assert delta == null ? next.index() > index() : next.index() == index() + 1;
+  /** Moves to the next view of its workshop's, and tells each listener how that came about. */
+  void adopt(View next, Consumer<Listener> tell) {
+    assert next.index() > index();
     moveTo(next);
-    for (Listener listener : listeners) {
-      if (delta == null) {
-        listener.jumped(next);
-      } else {
-        listener.stepped(next, delta);
-      }
-    }
+    listeners.forEach(tell);
   }
 
   void adopt(Want wanted) {
@@ -180,9 +181,17 @@ public final class Mirror {
     return touches;
   }
 
+  /** A member's log and snapshots hold only deltas and images. */
+  public boolean takesPatches() {
+    return !freezes;
+  }
+
   public Want want() {
     if (wantedByWorkshop != null) {
       return wantedByWorkshop;
+    }
+    if (patch != null) {
+      return patch.want(index());
     }
     return assembly == null
         ? new Want(index(), 0, 0)
@@ -236,6 +245,7 @@ public final class Mirror {
         }
       }
       case Page.Part part -> collect(part);
+      case Page.Patched part -> collect(part);
       case Page.Ahead ahead -> {
         if (ahead.after() <= known() && known() < ahead.reach()) {
           noticed = noticed.with(ahead, known());
@@ -293,6 +303,9 @@ public final class Mirror {
       notices.stepped(view, next, step.marks(), delta);
     }
     moveTo(next);
+    if (patch != null && (patch.first().after() > 0 || patch.first().index() <= next.index())) {
+      patch = null;
+    }
     if (assembly != null && assembly.index <= next.index()) {
       dropImage();
     }
@@ -303,8 +316,12 @@ public final class Mirror {
    * A directory restored from before a level's commit does not take that level from its mirrors.
    * Nor does one take back a growth, whose devices have moved.
    */
+  private View withWhatNeverGoesBack(View target) {
+    return target.atLeast(view.level()).with(view.growths());
+  }
+
   public void jumpTo(View target) {
-    View next = target.atLeast(view.level()).with(view.growths());
+    View next = withWhatNeverGoesBack(target);
     dropImage();
     touches.touchEverything(next.index());
     if (notices != null) {
@@ -388,7 +405,35 @@ public final class Mirror {
     }
   }
 
+  private void collect(Page.Patched page) {
+    if (!takesPatches()
+        || page.index() <= index()
+        || (page.after() != 0 && page.after() != index())
+        || (page.number() > 0 && (patch == null || !patch.isNext(page)))) {
+      return;
+    }
+    // A page that turns out to be malformed ends its patch.
+    PatchAssembly begun = patch;
+    dropImage();
+    if (begun == null || page.number() == 0) {
+      begun = new PatchAssembly(page, view);
+    } else {
+      begun.add(page);
+    }
+    if (!begun.isComplete()) {
+      patch = begun;
+    } else if (page.after() == 0) {
+      jumpTo(begun.done());
+    } else {
+      View next = withWhatNeverGoesBack(begun.done());
+      touches.touchAll(begun.first().touches(), next.index());
+      moveTo(next);
+      listeners.forEach(listener -> listener.patched(next));
+    }
+  }
+
   private void dropImage() {
+    patch = null;
     assembly = null;
     collected.clear();
   }

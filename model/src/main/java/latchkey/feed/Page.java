@@ -1,6 +1,7 @@
 package latchkey.feed;
 
 import java.util.List;
+import java.util.Optional;
 import latchkey.wire.Codec;
 import latchkey.wire.Since;
 
@@ -58,4 +59,27 @@ public sealed interface Page {
       return Outline.CODEC.decode(Deflation.inflate(deflated), level);
     }
   }
+
+  /**
+   * One of the {@code count} pages of a {@link Patch}. Only servers take these.
+   *
+   * @param id is drawn for each patch that a member makes
+   * @param after the index of the view that it continues, or 0 for a whole view
+   * @param level that of the bytes
+   * @param range see {@link Patch#rangeOf}
+   * @param touches on the first page of a patch that continues a view: see {@link
+   *     Touches#encodeSince}
+   */
+  @Since(7)
+  record Patched(
+      long id,
+      long after,
+      long index,
+      int number,
+      int count,
+      int level,
+      Optional<Patch.Range> range,
+      byte[] bytes,
+      byte[] touches)
+      implements Page {}
 }

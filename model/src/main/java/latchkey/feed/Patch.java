@@ -172,14 +172,19 @@ public final class Patch {
                 chunks.stream()
                     .skip(keptChunks(bulk))
                     .forEach(
-                        it -> add(it.size() * RECORD_BYTES, () -> new Section.Chunk(bulk, it))));
+                        it ->
+                            add(
+                                it.size() * RECORD_BYTES,
+                                () -> EncodedChunk.sectionOf(bulk, it, level()))));
   }
 
+  /** By identity, so that no chunk is decoded to be compared. */
+  @SuppressWarnings("ReferenceEquality")
   private int keptChunks(long bulk) {
     List<List<Edit>> old = before.chunksOf(bulk);
     List<List<Edit>> now = after.chunksOf(bulk);
     int kept = 0;
-    while (kept < Math.min(old.size(), now.size()) && old.get(kept).equals(now.get(kept))) {
+    while (kept < Math.min(old.size(), now.size()) && old.get(kept) == now.get(kept)) {
       kept++;
     }
     return kept;

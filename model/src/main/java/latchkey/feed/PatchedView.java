@@ -138,8 +138,10 @@ public final class PatchedView {
       }
       case Section.Records it -> it.buckets().forEach(patcherOf(it.table())::apply);
       case Section.Credentials it -> it.buckets().forEach(credentials::add);
-      case Section.Chunk(long bulk, List<Edit> edits) ->
-          staged.computeIfAbsent(bulk, _ -> new ArrayList<>()).add(edits);
+      case Section.Chunk it ->
+          staged
+              .computeIfAbsent(it.bulk(), _ -> new ArrayList<>())
+              .add(new EncodedChunk(it, level));
       case Section.Lost it -> {
         lost = lost.with(List.of(), it.kept()).withPassed(it.passed());
         lostAddresses.addAll(it.addresses());

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import latchkey.runtime.Loop;
 
@@ -39,20 +40,22 @@ public final class Publisher implements Mirror.Listener {
     }
   }
 
-  /** A delta, the chain of the view that it was applied to, and the bytes of all before it. */
-  private record Link(long chain, byte[] delta, long bytesBefore) {}
+  /** A delta, the chain of the view that it was applied to, and the work of all before it. */
+  private record Link(long chain, byte[] delta, long workBefore) {}
 
   private final Mirror mirror;
   private final NavigableMap<Long, Link> tail = new TreeMap<>();
   private final Deque<Offer> offers = new ArrayDeque<>();
   private PastChains past;
   private long tailBytes;
-  private long publishedBytes;
+  private long publishedWork;
+  private Set<Long> staged;
   private long chain;
 
   private Publisher(Mirror mirror) {
     this.mirror = mirror;
     chain = mirror.view().chain();
+    staged = Set.copyOf(mirror.view().staged().keySet());
     past = new PastChains(mirror.view());
   }
 
@@ -106,10 +109,13 @@ public final class Publisher implements Mirror.Listener {
     return new Page.Deltas(after, deltas, chainAt(after));
   }
 
-  /** The size of all the deltas after this index, or 0 if they are not at hand. */
-  public long bytesAfter(long index) {
+  /**
+   * The size of all the deltas after this index, or 0 if they are not at hand. The few bytes that
+   * switch a bulk change on count as more than a page, for the work that follows from them.
+   */
+  public long workAfter(long index) {
     Link next = tail.get(index + 1);
-    return next == null ? 0 : publishedBytes - next.bytesBefore();
+    return next == null ? 0 : publishedWork - next.workBefore();
   }
 
   /** Whether this mirror is known to have had another view at that index. */
@@ -122,7 +128,7 @@ public final class Publisher implements Mirror.Listener {
   }
 
   /** One that has nothing yet takes an image far sooner than it replays a long history. */
-  private boolean replays(long after) {
+  boolean replays(long after) {
     return tail.containsKey(after + 1) && (after > 0 || tailBytes <= IMAGE_LAG_BYTES);
   }
 
@@ -133,8 +139,9 @@ public final class Publisher implements Mirror.Listener {
 
   @Override
   public void stepped(View view, byte[] delta) {
-    tail.put(view.index(), new Link(chain, delta, publishedBytes));
-    publishedBytes += delta.length;
+    tail.put(view.index(), new Link(chain, delta, publishedWork));
+    publishedWork += delta.length + (view.staged().keySet().containsAll(staged) ? 0 : PAGE_BYTES);
+    staged = Set.copyOf(view.staged().keySet());
     chain = view.chain();
     past.add(view);
     tailBytes += delta.length + BYTES_PER_DELTA;
@@ -148,6 +155,7 @@ public final class Publisher implements Mirror.Listener {
   @Override
   public void jumped(View view) {
     chain = view.chain();
+    staged = Set.copyOf(view.staged().keySet());
     past = new PastChains(view);
     tail.clear();
     tailBytes = 0;

@@ -12,8 +12,8 @@ import java.util.concurrent.CompletableFuture;
  * Asks one source for pages before their turn. One for each round trip would make a long catch-up
  * outlast the leases (P10).
  *
- * <p>An image's parts are numbered. Where the next pages of deltas begin is a guess from the last
- * one's length: an overlap is skipped, and a gap is fetched when its turn comes.
+ * <p>The parts of an image or a patch are numbered. Where the next pages of deltas begin is a guess
+ * from the last one's length: an overlap is skipped, and a gap is fetched when its turn comes.
  */
 final class ReadAhead {
   /** Each is about 256 KiB, and hundreds of servers may ask one member at once. */
@@ -77,7 +77,12 @@ final class ReadAhead {
   }
 
   private Page measured(Page page) {
-    partCount = page instanceof Page.Part part ? part.count() : 0;
+    partCount =
+        switch (page) {
+          case Page.Part part -> part.count();
+          case Page.Patched part -> part.count();
+          default -> 0;
+        };
     stride = 0;
     if (page instanceof Page.Deltas some
         && some.deltas().stream().mapToLong(it -> it.length).sum() >= Publisher.PAGE_BYTES) {

@@ -68,7 +68,8 @@ sealed interface Section {
     }
   }
 
-  record Chunk(long bulk, List<Edit> edits) implements Section {}
+  /** See {@link EncodedChunk}. */
+  record Chunk(long bulk, int count, byte[] edits) implements Section {}
 
   record Lost(List<Prefix> addresses, long[] kept, long[] passed) implements Section {}
 }

@@ -1,5 +1,6 @@
 package latchkey.feed;
 
+import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Stream;
 import latchkey.model.estate.Device;
@@ -143,12 +144,40 @@ public final class Touches {
     }
   }
 
+  /**
+   * What was touched after this index, for a server that gets those changes as a patch. So the
+   * slots and their hashes are part of what members send.
+   */
+  byte[] encodeSince(long index) {
+    var touched = new BitSet();
+    for (int slot = 0; slot < slots.length(); slot++) {
+      if (slots.get(slot) > index) {
+        touched.set(slot);
+      }
+    }
+    touched.set(slots.length(), everything > index);
+    return Deflation.deflate(touched.toByteArray());
+  }
+
+  /** Touches at this index all that another mirror's {@link #encodeSince} named. */
+  void touchAll(byte[] encoded, long index) {
+    BitSet touched = BitSet.valueOf(Deflation.inflate(encoded));
+    if (touched.length() > slots.length()) {
+      touchEverything(index);
+    } else {
+      touched.stream().forEach(slot -> raise(slot, index));
+    }
+  }
+
   void touchEverything(long index) {
     everything = Math.max(everything, index);
   }
 
   private void raise(Kind kind, int hash, long index) {
-    int slot = kind.slotOf(hash);
+    raise(kind.slotOf(hash), index);
+  }
+
+  private void raise(int slot, long index) {
     slots.set(slot, Math.max(slots.get(slot), index));
   }
 

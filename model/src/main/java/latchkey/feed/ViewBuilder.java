@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /**
  * Builds a server's views on a thread of their own, so that a large change holds up neither its
@@ -19,8 +19,8 @@ public final class ViewBuilder {
 
   private static final int LARGE_DELTA_BYTES = 16 << 10;
 
-  /** A finished view, and the delta that led to it, unless it replaced the last one as a whole. */
-  private record Move(View view, byte @Nullable [] delta) {}
+  /** A finished view, and what its listeners are to hear of it. */
+  private record Move(View view, Consumer<Mirror.Listener> tell) {}
 
   private final Mirror served;
   private final Executor loop;
@@ -46,7 +46,7 @@ public final class ViewBuilder {
         new Mirror.Listener() {
           @Override
           public void stepped(View view, byte[] delta) {
-            unadopted.add(new Move(view, delta));
+            unadopted.add(new Move(view, it -> it.stepped(view, delta)));
             if (unadopted.size() >= MOST_UNADOPTED || delta.length >= LARGE_DELTA_BYTES) {
               handOver(() -> {});
             }
@@ -54,7 +54,12 @@ public final class ViewBuilder {
 
           @Override
           public void jumped(View view) {
-            unadopted.add(new Move(view, null));
+            unadopted.add(new Move(view, it -> it.jumped(view)));
+          }
+
+          @Override
+          public void patched(View view) {
+            unadopted.add(new Move(view, it -> it.patched(view)));
           }
         });
   }
@@ -90,7 +95,7 @@ public final class ViewBuilder {
     Want wanted = workshop.want();
     loop.execute(
         () -> {
-          moves.forEach(move -> served.adopt(move.view(), move.delta()));
+          moves.forEach(move -> served.adopt(move.view(), move.tell()));
           served.adopt(wanted);
           onMove.run();
           then.run();

@@ -129,6 +129,8 @@ public final class MemberNode {
                 log,
                 Executors.newSingleThreadExecutor(
                     Thread.ofPlatform().daemon().name("views").factory()),
+                Executors.newSingleThreadExecutor(
+                    Thread.ofPlatform().daemon().name("patches").factory()),
                 Runtime.getRuntime().maxMemory(),
                 new ServersFile(
                     node.config.auditDir().resolve(".servers"), audit::expectOldFilesOf)));

@@ -150,7 +150,8 @@ public final class Follower {
     this.witness = witness;
     this.mirror = mirror;
     this.owner = owner;
-    download = new Download(mirror, witness::fetch, this::accept, null);
+    Download.Fetch fetch = mirror.takesPatches() ? witness::fetchPatches : witness::fetch;
+    download = new Download(mirror, fetch, this::accept, null);
     source = new PageSource(around, witness, mirror, download);
     standby = new StandbyFetcher(around, mirror, finds);
   }

@@ -63,7 +63,7 @@ public final class HandedPages {
       case Page.Deltas deltas -> deltas.reach() > mirror.index();
       case Page.Ahead ahead -> ahead.reach() > mirror.known();
       case Page.Outlined outline -> outline.reach() > mirror.outlined();
-      case Page.Part _ -> false;
+      case Page.Part _, Page.Patched _ -> false;
     };
   }
 
@@ -184,6 +184,7 @@ public final class HandedPages {
       case Page.Ahead it -> it.after();
       case Page.Outlined it -> it.after();
       case Page.Part it -> it.index();
+      case Page.Patched it -> it.index();
     };
   }
 
@@ -193,6 +194,7 @@ public final class HandedPages {
       case Page.Ahead it -> it.reach();
       case Page.Outlined it -> it.reach();
       case Page.Part it -> it.index();
+      case Page.Patched it -> it.index();
     };
   }
 }

@@ -5,6 +5,7 @@ import latchkey.consensus.SharedReply;
 import latchkey.feed.Fetched;
 import latchkey.feed.Page;
 import latchkey.runtime.Loop;
+import latchkey.wire.Level;
 
 /**
  * The pages that were fetched lately, ready to send. Every server of a region fetches the same
@@ -23,6 +24,11 @@ final class PageReplies {
 
   PageReplies(Loop loop) {
     this.loop = loop;
+  }
+
+  /** For any thread. Whoever made the patch keeps its pages. */
+  static SharedReply ofAPatch(Page page) {
+    return new SharedReply(new Fetched(page)).readyAt(Level.NEWEST);
   }
 
   SharedReply of(Page page) {

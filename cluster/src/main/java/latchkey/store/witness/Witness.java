@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import latchkey.consensus.Done;
@@ -21,6 +22,7 @@ import latchkey.consensus.Surroundings;
 import latchkey.directory.Uptake;
 import latchkey.feed.Losses;
 import latchkey.feed.Page;
+import latchkey.feed.PatchPublisher;
 import latchkey.feed.Publisher;
 import latchkey.feed.RecentLosses;
 import latchkey.feed.View;
@@ -44,10 +46,7 @@ import latchkey.wire.Level;
 public final class Witness {
   private record Polled(Standing standing, long markIndex, long atMs, int level) {}
 
-  private static final long MAX_FETCH_HOLD_MS = 200;
-
-  /** About 150 marks. */
-  private static final int MOST_NEWS_BYTES = 8 << 10;
+  private static final long MAX_FETCH_HOLD_MS = 1000;
 
   private static final long FORGET_SERVER_MS = 3_600_000;
 
@@ -58,7 +57,7 @@ public final class Witness {
   private final String region;
   private final Gate progress;
   private final Publisher publisher;
-  private final PageReplies pages;
+  private final PatchPublisher<SharedReply> pages;
   private final RecentLosses losses;
   private final RegionLease lease;
   private final Rounds rounds;
@@ -88,6 +87,7 @@ public final class Witness {
       Replica<StoreCommand> replica,
       StoreState state,
       Function<Page, CompletableFuture<?>> commit,
+      Executor encoder,
       Gate progress,
       LongSupplier ownBacklogMs,
       ServerMemory memory) {
@@ -99,7 +99,15 @@ public final class Witness {
     this.progress = progress;
     region = around.self().region();
     publisher = Publisher.of(state.mirror, loop);
-    pages = new PageReplies(loop);
+    pages =
+        new PatchPublisher<>(
+            state.mirror,
+            publisher,
+            loop,
+            encoder,
+            around.random(),
+            new PageReplies(loop)::of,
+            PageReplies::ofAPatch);
     losses = RecentLosses.of(state.mirror);
     news = new Gate(loop);
     int ownRegion = around.layout().indexOf(region);
@@ -221,9 +229,9 @@ public final class Witness {
   private Page.Deltas newsFor(Identity caller, long held, boolean isLeasedWithout) {
     boolean fetchesBulk =
         caller.kind() == Identity.Kind.SERVER && caller.level() >= Level.of(Losses.class);
-    int mostBytes = isLeasedWithout ? MOST_NEWS_BYTES : Publisher.PAGE_BYTES;
+    int mostBytes = isLeasedWithout ? PatchPublisher.LEAST_BYTES : Publisher.PAGE_BYTES;
     return publisher.deltas(
-        held, fetchesBulk && publisher.bytesAfter(held) > mostBytes ? 0 : Publisher.PAGE_BYTES);
+        held, fetchesBulk && publisher.workAfter(held) > mostBytes ? 0 : Publisher.PAGE_BYTES);
   }
 
   private boolean mayCatchUp() {
@@ -316,7 +324,7 @@ public final class Witness {
     long waitMs = caller.region().equals(region) ? MAX_FETCH_HOLD_MS : 0;
     return progress
         .await(() -> state.mirror.index() > want.after(), waitMs)
-        .thenApply(_ -> pages.of(publisher.page(want)));
+        .thenCompose(_ -> pages.page(want));
   }
 
   public Done countGuess(StoreRequest.CountGuess guess) {

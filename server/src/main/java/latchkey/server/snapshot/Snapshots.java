@@ -132,6 +132,9 @@ public final class Snapshots {
           public void stepped(View view, byte[] delta) {}
 
           @Override
+          public void patched(View view) {}
+
+          @Override
           public void jumped(View view) {
             handedOver = null; // An image may be of another history.
           }

@@ -105,7 +105,13 @@ public final class Member extends Node {
                 },
                 StoreClient.postOf(around))
             : StoreMember.start(
-                around, shard, log, new BuilderThread(process()), heapBytes, servers);
+                around,
+                shard,
+                log,
+                new BuilderThread(process()),
+                new BuilderThread(process()),
+                heapBytes,
+                servers);
     process().serve(service);
     var asServer = new Identity("probe", Identity.Kind.SERVER, region().label(), Level.NEWEST);
     Link direct = (_, _, request, _) -> service.handle(asServer, request);
