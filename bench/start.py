@@ -3,7 +3,8 @@
 
 The server has two CPUs. It must permit one shell and deny a revoked one. Each round starts it with
 the flags of a lone server and with those of a crowd, with its snapshots and without. Each row gives
-the CPU that it has used by those answers, and by three seconds later.
+the CPU that it has used by those answers, and by three seconds later. The first row gives what
+the marks cost a server that only followed them.
 """
 
 import argparse
@@ -23,6 +24,7 @@ from typing import Any
 import logins
 
 SERVER = "west-server-0"
+FOLLOWER = "central-server-0"
 DEVICES = 45_000
 MARKS = 1_000_000
 LIMIT_S = 60
@@ -105,7 +107,10 @@ def measure(folder: Path, latchkey: Path, cpus: list[str], options: argparse.Nam
     lab = json.loads((folder / "lab.json").read_text())
     server = lab["regions"][0]["servers"][0]
     device = next(d for d in lab["devices"] if (d["region"], d["platform"]) == ("west", "ios"))
+    follower = json.loads((folder / "control" / f"{FOLLOWER}.pid.json").read_text())["number"]
+    before_s = cpu_s(follower)
     shells = fill(lab, server, device, round(MARKS * options.scale))
+    print(f"the marks cost {FOLLOWER} {cpu_s(follower) - before_s:.1f} CPU-s", flush=True)
     snapshots = Path(server["snapshot_dir"])
     # Every start then reads one base and no increment, so that runs can be compared.
     time.sleep(SETTLE_S)
