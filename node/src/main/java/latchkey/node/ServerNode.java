@@ -70,10 +70,6 @@ public final class ServerNode {
   private static final Duration SNAPSHOT_PATIENCE = Duration.ofSeconds(10);
 
   private static final long STALL_MS = 1000;
-  private static final long LATE_REGION_MS = 250;
-
-  /** A lease has twice this left while its witness renews it on time. */
-  private static final long OVERDUE_LEASE_MS = 600;
 
   /** A crowd then leaves its disk to the members for most of the time. */
   private static final long BETWEEN_BASES_MS = 1000;
@@ -218,12 +214,6 @@ public final class ServerNode {
     }
     portsOpen = true;
     noteStart(audit);
-    if (share != null) {
-      share.yieldWhile(
-          () ->
-              broker.pressure().regionMs() >= LATE_REGION_MS
-                  || broker.leaseLeftMs() < OVERDUE_LEASE_MS);
-    }
     if (CROWDED) {
       Priority.lowerCompilersAndHandshakes();
       node.loop.every(
