@@ -75,7 +75,17 @@ public final class Codec<T> {
    * @throws MalformedException unless they are exactly one valid value
    */
   public T decode(byte[] bytes, int level) {
-    var source = labelled ? Source.labelled(bytes) : new Source(bytes, level);
+    return read(labelled ? Source.labelled(bytes) : new Source(bytes, level));
+  }
+
+  /** Reads the rest of a buffer, which a codec without labels has written at the newest level. */
+  public T decode(ByteBuffer bytes) {
+    assert !labelled;
+    int from = bytes.arrayOffset() + bytes.position();
+    return read(new Source(bytes.array(), from, from + bytes.remaining(), Level.NEWEST));
+  }
+
+  private T read(Source source) {
     T value = type.cast(shape.read(source));
     source.expectEnd();
     return value;
@@ -93,11 +103,7 @@ public final class Codec<T> {
       throws IOException {
     ObjIntConsumer<Sink> copy = (sink, at) -> sink.raw(encoded.apply(at));
     ObjIntConsumer<Sink> convert =
-        (sink, at) -> {
-          var newest = new Sink(Level.NEWEST);
-          copy.accept(newest, at);
-          shape.write(sink, decode(newest.toArray()));
-        };
+        (sink, at) -> shape.write(sink, decode(encoded.apply(at)));
     writeBlocks(count, level == Level.NEWEST ? copy : convert, out, level);
   }
 

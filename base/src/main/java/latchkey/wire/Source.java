@@ -11,11 +11,18 @@ import java.util.Arrays;
  */
 public final class Source {
   private final byte[] bytes;
+  private final int end;
   private int at;
   private int level;
 
   Source(byte[] bytes, int level) {
+    this(bytes, 0, bytes.length, level);
+  }
+
+  Source(byte[] bytes, int from, int end, int level) {
     this.bytes = bytes;
+    this.at = from;
+    this.end = end;
     this.level = level;
   }
 
@@ -40,7 +47,7 @@ public final class Source {
 
   public long number() {
     long raw = 0;
-    for (int shift = 0; shift < Long.SIZE && at < bytes.length; shift += 7) {
+    for (int shift = 0; shift < Long.SIZE && at < end; shift += 7) {
       byte next = bytes[at++];
       raw |= (next & 0x7fL) << shift;
       if (next >= 0) {
@@ -70,7 +77,7 @@ public final class Source {
   /** How many items follow, each of at least this many bytes. */
   int count(int bytesEach) {
     int count = between(0, Integer.MAX_VALUE);
-    if (count > (bytes.length - at) / bytesEach) {
+    if (count > (end - at) / bytesEach) {
       throw new MalformedException("the input ends early");
     }
     return count;
@@ -93,7 +100,7 @@ public final class Source {
   public String text() {
     int length = count(1);
     at += length;
-    return new String(bytes, at - length, length, UTF_8);
+    return length == 0 ? "" : new String(bytes, at - length, length, UTF_8);
   }
 
   public long[] longs() {
@@ -104,7 +111,7 @@ public final class Source {
   }
 
   void expectEnd() {
-    if (at != bytes.length) {
+    if (at != end) {
       throw new MalformedException("bytes are left over");
     }
   }

@@ -1,5 +1,8 @@
 package latchkey.store;
 
+import java.util.stream.IntStream;
+import latchkey.model.policy.Role;
+import latchkey.model.policy.Grant;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -49,13 +52,17 @@ public final class StepCost {
   private static final int MARKS = 100_000;
   private static final int LOGINS_PER_ENTRY = 30;
   private static final int ENTRIES_PER_SECOND = 100;
-  private static final int WARM_UP_S = 150;
+  private static final int WARM_UP_S = 90;
   private static final long SESSION_MS = 10_000;
   private static final long LIFETIME_MS = 8 * 3_600_000;
   private static final int SILENT_DEVICES_ONE_IN = 10;
   private static final int SILENT_DIGIT = 5;
   private static final List<Platform> PLATFORMS =
       List.of(Platform.IOS, Platform.IOSXR, Platform.NXOS, Platform.EOS, Platform.JUNOS);
+  private static final int ROLES = 400;
+  private static final int TEAMS = 1000;
+  private static final int CLASSES = 5;
+  private static final int SITES = 1000;
   private static final int JOBS = 1200;
   private static final int FLOOD = 20_000;
   private static final Bytes NONE = new Bytes(new byte[0]);
@@ -78,9 +85,10 @@ public final class StepCost {
 
   private StepCost(boolean even) {
     this.even = even;
-    var edits = new ArrayList<Edit>();
+    var edits = carriersPolicy();
     for (int at = 0; at < PRINCIPALS; at++) {
-      var who = new Principal("job-" + at, Principal.Kind.JOB, List.of(), false);
+      List<String> teams = random.ints(3, 0, TEAMS).mapToObj(it -> "team-" + it).toList();
+      var who = new Principal("job-" + at, Principal.Kind.JOB, teams, false);
       edits.add(new Edit.PutPrincipal(who));
       signIns.add(new SignIn(who.name(), random.nextLong(), random.nextLong(), 4, Long.MAX_VALUE));
     }
@@ -88,13 +96,30 @@ public final class StepCost {
       Platform platform = PLATFORMS.get(at / SILENT_DEVICES_ONE_IN % PLATFORMS.size());
       Prefix address = Prefix.ofIpv4(0x0a000000 + at);
       var secrets = List.of(new Bytes(new byte[40]));
+      var groups = List.of("class-" + random.nextInt(CLASSES), "site-" + at % SITES);
       devices.add(
           new Device(
-              "router-" + at, address, platform, "west", List.of(), secrets, true, 0, false));
+              "router-" + at, address, platform, "west", groups, secrets, true, 0, false));
       edits.add(new Edit.PutDevice(devices.getLast()));
     }
     shard.take(new Delta.Edited(edits));
     mark(MARKS);
+  }
+
+  /** Each team has a role on each class of device, and on a few sites. */
+  private List<Edit> carriersPolicy() {
+    var edits = new ArrayList<Edit>();
+    IntStream.range(0, ROLES)
+        .forEach(at -> edits.add(new Edit.PutRole(new Role("role-" + at, 15, List.of()))));
+    for (int at = 0; at < 2 * CLASSES * TEAMS; at++) {
+      int kind = at / TEAMS;
+      String on = kind < CLASSES ? "class-" + kind : "site-" + random.nextInt(SITES);
+      String role = "role-" + random.nextInt(ROLES);
+      edits.add(
+          new Edit.PutGrant(
+              new Grant("grant-" + at, List.of("team-" + at % TEAMS), List.of(on), role)));
+    }
+    return edits;
   }
 
   public static void main(String[] args) throws IOException {
@@ -131,11 +156,13 @@ public final class StepCost {
     }
   }
 
-  private List<Decision> apply(List<? extends StoreCommand> entry) {
+  /** As a follower does, from bytes. */
+  private List<Decision> apply(List<? extends StoreCommand> commands) {
+    List<byte[]> entry = commands.stream().map(StoreCommand.CODEC::encode).toList();
     garbage -= threads.getCurrentThreadAllocatedBytes();
     nanos -= threads.getCurrentThreadCpuTime();
     shard.state.advance(shard.nowMs);
-    List<Decision> answers = entry.stream().map(shard.state::apply).toList();
+    List<Decision> answers = entry.stream().map(StoreCommand.CODEC::decode).map(shard.state::apply).toList();
     nanos += threads.getCurrentThreadCpuTime();
     garbage += threads.getCurrentThreadAllocatedBytes();
     return answers;

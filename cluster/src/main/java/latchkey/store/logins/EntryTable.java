@@ -1,5 +1,8 @@
 package latchkey.store.logins;
 
+import java.util.function.ToIntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNull;
 
 import java.io.DataInputStream;
@@ -17,14 +20,15 @@ import java.util.function.Supplier;
 import latchkey.model.platforms.Line;
 import latchkey.model.platforms.LineKind;
 import latchkey.store.tables.Holdings;
-import latchkey.store.tables.LineIndex;
-import latchkey.store.tables.NumberedTable;
+import latchkey.store.tables.KeyHash;
+import latchkey.store.tables.SlotHeap;
+import latchkey.store.tables.SlotIndex;
 import latchkey.wire.Codec;
 import latchkey.wire.FrozenPart;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a shard's entries, each encoded in one array: by line, in the order in which they came, and
+ * Holds a shard's entries, each encoded in a slot of one heap: by line, in the order in which they came, and
  * on the shelves from which the spare ones are dropped. Nothing that it returns depends on a hash.
  */
 public final class EntryTable {
@@ -90,8 +94,7 @@ public final class EntryTable {
           number);
     }
 
-    private static Head in(byte[] packed) {
-      ByteBuffer in = ByteBuffer.wrap(packed);
+    private static Head in(ByteBuffer in) {
       int flags = in.get();
       return new Head(
           (flags & 1) != 0,
@@ -103,14 +106,13 @@ public final class EntryTable {
           in.getLong());
     }
 
-    private byte[] before(byte[] body) {
-      return ByteBuffer.allocate(BYTES + body.length)
+    private byte[] bytes() {
+      return ByteBuffer.allocate(BYTES)
           .put((byte) ((listed ? 1 : 0) | (mayNotAsk ? 2 : 0) | (mayBeOverRadius ? 4 : 0)))
           .putInt(userHash)
           .putInt(deviceHash)
           .putLong(sinceIndex)
           .putLong(number)
-          .put(body)
           .array();
     }
   }
@@ -120,19 +122,29 @@ public final class EntryTable {
 
   private static final Codec<Shelved> CODEC = Codec.of(Shelved.class);
 
-  /** An array's header, and its places in the index and the tables. */
+  /** Its label and address in the heap, its share of the dead bytes there, and its two keys. */
   private static final int OVERHEAD_BYTES = 60;
 
-  /** A key is 15 bits for the user, one that is set on RADIUS lines, and these for the rest. */
-  private static final int LINE_BITS = 0x7fff;
+  // From the top, a key has bits for the device, the user, whether it is over RADIUS, and the rest.
+  private static final long LINE_BITS = (1L << 20) - 1;
+  private static final long RADIUS_BIT = LINE_BITS + 1;
+  private static final long BELOW_DEVICE = (1L << 37) - 1;
+  private static final long USER_BITS = BELOW_DEVICE & ~(RADIUS_BIT | LINE_BITS);
 
   private static final int HEADS_PER_WEIGHT = 10;
 
-  private final NumberedTable<byte[]> byNumber = new NumberedTable<>();
-  private final Map<String, LineIndex<byte[]>> byDevice = new HashMap<>();
-  private final Map<Shelf, NumberedTable<byte[]>> shelves = new EnumMap<>(Shelf.class);
-  private final Map<Shelf, Long> weights = new EnumMap<>(Shelf.class);
+  /** The entries on one shelf, by their turns. */
+  private static final class Queue {
+    final SlotIndex byTurn = new SlotIndex();
+    long weight;
+  }
+
+  private final SlotHeap heap = new SlotHeap();
+  private final SlotIndex byNumber = new SlotIndex();
+  private final SlotIndex byLine = new SlotIndex();
+  private final Map<Shelf, Queue> queues = new EnumMap<>(Shelf.class);
   private final Holdings needed = Holdings.ofBytes();
+  private final Holdings onDevices = new Holdings();
 
   /** Differs between processes, so that nobody can choose lines that share a key. */
   private final long seed = System.identityHashCode(this);
@@ -141,7 +153,7 @@ public final class EntryTable {
   private long lastTurn;
 
   // One command asks for the same entry several times.
-  private byte @Nullable [] lastPacked;
+  private int lastSlot = SlotIndex.NONE;
   private @Nullable Shelved lastOpened;
 
   /** Of the entries that no budget drops. */
@@ -151,81 +163,105 @@ public final class EntryTable {
 
   /** The wanted ones among the next entries, up to about this much weight. */
   public Scan after(long number, int weight, Predicate<Head> wanted) {
-    int most = weight * HEADS_PER_WEIGHT;
-    return scan(byNumber.after(number, most), most, weight, wanted);
+    return scanned(weight, wanted, step -> byNumber.find(number + 1, Long.MAX_VALUE, step));
   }
 
   /** The same for one device. */
   public Scan after(long number, String device, int weight, Predicate<Head> wanted) {
-    List<byte[]> later =
-        among(device, 0, Integer.MAX_VALUE, wanted.and(it -> it.number() > number));
-    return scan(later, Integer.MAX_VALUE, weight, wanted);
+    var found = new ArrayList<Shelved>();
+    int left = weight;
+    for (int slot : slotsOn(device, wanted.and(it -> it.number() > number))) {
+      Shelved it = open(slot);
+      if (it.entry().line().device().equals(device)) {
+        found.add(it);
+        left -= it.entry().weight();
+        if (left <= 0) {
+          return new Scan(found, it.number());
+        }
+      }
+    }
+    return new Scan(found, 0);
   }
 
   /** The same for all devices, going backward. */
   public Scan before(long number, int weight, Predicate<Head> wanted) {
-    int most = weight * HEADS_PER_WEIGHT;
-    return scan(byNumber.before(number, most), most, weight, wanted);
+    return scanned(weight, wanted, step -> byNumber.findBelow(number, step));
   }
 
   /** In the order of their numbers. */
   List<Shelved> on(String device) {
-    return among(device, 0, Integer.MAX_VALUE, _ -> true).stream().map(this::open).toList();
+    return after(0, device, Integer.MAX_VALUE, _ -> true).found();
   }
 
   /** The principal's lines on the device, over one protocol. */
   public List<LineLog> linesOf(String device, String principal, boolean overRadius) {
-    int first = firstKeyOf(principal, overRadius);
-    return among(device, first, first | LINE_BITS, _ -> true).stream()
-        .map(packed -> open(packed).entry())
-        .filter(it -> it instanceof LineLog && it.line().user().equals(principal))
-        .map(LineLog.class::cast)
-        .toList();
+    long first = firstKeyOf(device, principal, overRadius);
+    var logs = new ArrayList<LineLog>();
+    for (int slot : among(first, first | LINE_BITS, _ -> true)) {
+      if (open(slot).entry() instanceof LineLog log
+          && log.line().user().equals(principal)
+          && log.line().device().equals(device)) {
+        logs.add(log);
+      }
+    }
+    return logs;
   }
 
   /** Each that has an entry, in order. */
   List<String> devices() {
-    return byDevice.entrySet().stream()
-        .filter(it -> !it.getValue().isEmpty())
-        .map(it -> it.getKey())
-        .sorted()
-        .toList();
+    return onDevices.names().sorted().toList();
   }
 
   public <T extends Entry> @Nullable T get(Class<T> kind, Line line) {
-    byte[] packed = find(kind, line);
-    return packed == null ? null : kind.cast(open(packed).entry());
+    int slot = find(kind, line);
+    return slot == SlotIndex.NONE ? null : kind.cast(open(slot).entry());
   }
 
   /** Adds or replaces it, at the back of its shelf. */
   void put(Entry entry, Shelf shelf) {
-    byte[] old = find(entry.getClass(), entry.line());
-    long number = old == null ? ++lastNumber : unlink(old);
-    link(new Shelved(number, shelf, shelf == Shelf.NEEDED ? 0 : ++lastTurn, entry));
+    int slot = find(entry.getClass(), entry.line());
+    long turn = shelf == Shelf.NEEDED ? 0 : ++lastTurn;
+    if (slot == SlotIndex.NONE) {
+      add(new Shelved(++lastNumber, shelf, turn, entry));
+      return;
+    }
+    Shelved old = open(slot);
+    int oldBytes = heap.get(slot).remaining();
+    var it = new Shelved(old.number(), shelf, turn, entry);
+    heap.replace(slot, Head.of(entry, it.number()).bytes(), CODEC.encode(it));
+    shelve(it, slot);
+    unshelve(old, slot, oldBytes);
   }
 
   void remove(Entry entry) {
-    byte[] old = find(entry.getClass(), entry.line());
-    if (old != null) {
-      byNumber.remove(unlink(old));
+    int slot = find(entry.getClass(), entry.line());
+    if (slot != SlotIndex.NONE) {
+      Shelved old = open(slot);
+      unshelve(old, slot, heap.get(slot).remaining());
+      byNumber.remove(old.number(), slot);
+      byLine.remove(keyOf(entry.line()), slot);
+      onDevices.add(entry.line().device(), -1);
+      heap.remove(slot);
+      lastSlot = SlotIndex.NONE;
     }
   }
 
   /** The entry that has been on the shelf for longest, if they weigh more than this in all. */
   @Nullable Entry firstOver(long budget, Shelf shelf) {
-    return weights.getOrDefault(shelf, 0L) <= budget
+    Queue queue = queueOf(shelf);
+    return queue.weight <= budget
         ? null
-        : open(queueOf(shelf).after(0, 1).getFirst()).entry();
+        : open(queue.byTurn.find(0, Long.MAX_VALUE, _ -> true)).entry();
   }
 
   FrozenPart freeze() {
-    Supplier<List<byte[]>> frozen = byNumber.freeze();
+    Supplier<int[]> order = byNumber.freeze();
+    IntFunction<ByteBuffer> frozen = heap.freeze();
     return FrozenPart.all(
         FrozenPart.ofLongs(lastNumber, lastTurn),
         (out, level) -> {
-          List<byte[]> all = frozen.get();
-          CODEC.writeAllEncoded(
-              all.size(), at -> ByteBuffer.wrap(all.get(at)).position(Head.BYTES), out, level);
+          int[] slots = order.get();
+          CODEC.writeAllEncoded(slots.length, at -> bodyIn(frozen.apply(slots[at])), out, level);
         });
   }
 
@@ -233,100 +269,120 @@ public final class EntryTable {
   void restore(DataInputStream in) throws IOException {
     lastNumber = in.readLong();
     lastTurn = in.readLong();
-    CODEC.readEach(in, this::link);
+    CODEC.readEach(in, this::add);
   }
 
-  private Scan scan(List<byte[]> some, int most, int weight, Predicate<Head> wanted) {
+  /** The walk offers slots until a step wants no more, and returns that step's slot. */
+  private Scan scanned(int weight, Predicate<Head> wanted, ToIntFunction<IntPredicate> walk) {
     var found = new ArrayList<Shelved>();
-    int left = weight;
-    for (byte[] packed : some) {
-      if (wanted.test(Head.in(packed))) {
-        found.add(open(packed));
-        left -= found.getLast().entry().weight();
-        if (left <= 0) {
-          return new Scan(found, found.getLast().number());
-        }
-      }
-    }
-    return new Scan(found, some.size() < most ? 0 : open(some.getLast()).number());
+    int last =
+        walk.applyAsInt(
+            new IntPredicate() {
+              int weightLeft = weight;
+              int headsLeft = weight * HEADS_PER_WEIGHT;
+
+              @Override
+              public boolean test(int slot) {
+                if (wanted.test(headOf(slot))) {
+                  found.add(open(slot));
+                  weightLeft -= found.getLast().entry().weight();
+                }
+                return weightLeft <= 0 || --headsLeft == 0;
+              }
+            });
+    return new Scan(found, last == SlotIndex.NONE ? 0 : headOf(last).number());
   }
 
-  private List<byte[]> among(String device, int least, int most, Predicate<Head> wanted) {
-    var found = new ArrayList<byte[]>();
-    LineIndex<byte[]> index = byDevice.get(device);
-    if (index != null) {
-      index.forEach(least, most, found::add);
-    }
-    found.removeIf(packed -> !wanted.test(Head.in(packed)));
-    found.sort(Comparator.comparingLong(packed -> Head.in(packed).number()));
+  /** A few may be another device's. */
+  private List<Integer> slotsOn(String device, Predicate<Head> wanted) {
+    long first = firstKeyOf(device);
+    return among(first, first | BELOW_DEVICE, wanted);
+  }
+
+  /** In the order of their numbers. */
+  private List<Integer> among(long least, long most, Predicate<Head> wanted) {
+    var found = new ArrayList<Integer>();
+    byLine.find(least, most, slot -> wanted.test(headOf(slot)) && !found.add(slot));
+    found.sort(Comparator.comparingLong(slot -> headOf(slot).number()));
     return found;
   }
 
-  private byte @Nullable [] find(Class<?> kind, Line line) {
-    LineIndex<byte[]> index = byDevice.get(line.device());
-    return index == null
-        ? null
-        : index.find(
-            keyOf(line),
-            packed -> {
-              Entry entry = open(packed).entry();
-              return kind.isInstance(entry) && entry.line().equals(line);
-            });
+  private int find(Class<?> kind, Line line) {
+    if (lastSlot != SlotIndex.NONE && holds(lastSlot, kind, line)) {
+      return lastSlot;
+    }
+    long key = keyOf(line);
+    return byLine.find(key, key, slot -> holds(slot, kind, line));
   }
 
-  private void link(Shelved it) {
+  private boolean holds(int slot, Class<?> kind, Line line) {
+    Entry entry = open(slot).entry();
+    return kind.isInstance(entry) && entry.line().equals(line);
+  }
+
+  private void add(Shelved it) {
     Line line = it.entry().line();
-    byte[] packed = Head.of(it.entry(), it.number()).before(CODEC.encode(it));
-    byNumber.put(it.number(), packed);
-    byDevice.computeIfAbsent(line.device(), _ -> new LineIndex<>()).add(keyOf(line), packed);
-    if (it.shelf() != Shelf.NEEDED) {
-      queueOf(it.shelf()).put(it.turn(), packed);
+    int slot = heap.add(Head.of(it.entry(), it.number()).bytes(), CODEC.encode(it));
+    byNumber.add(it.number(), slot);
+    byLine.add(keyOf(line), slot);
+    onDevices.add(line.device(), 1);
+    shelve(it, slot);
+  }
+
+  private void shelve(Shelved it, int slot) {
+    if (it.shelf() == Shelf.NEEDED) {
+      needed.add(it.entry().line().user(), heap.get(slot).remaining() + OVERHEAD_BYTES);
+    } else {
+      Queue queue = queueOf(it.shelf());
+      queue.byTurn.add(it.turn(), slot);
+      queue.weight += it.entry().weight();
     }
-    weigh(it, packed, 1);
-    lastPacked = packed;
+    lastSlot = slot;
     lastOpened = it;
   }
 
-  /** Returns its number, under which it is still kept. */
-  private long unlink(byte[] packed) {
-    Shelved it = open(packed);
-    Line line = it.entry().line();
-    requireNonNull(byDevice.get(line.device())).replace(keyOf(line), packed, null);
-    if (it.shelf() != Shelf.NEEDED) {
-      queueOf(it.shelf()).remove(it.turn());
-    }
-    weigh(it, packed, -1);
-    return it.number();
-  }
-
-  private void weigh(Shelved it, byte[] packed, long sign) {
+  private void unshelve(Shelved it, int slot, int bytes) {
     if (it.shelf() == Shelf.NEEDED) {
-      needed.add(it.entry().line().user(), sign * (packed.length + OVERHEAD_BYTES));
+      needed.add(it.entry().line().user(), -(bytes + OVERHEAD_BYTES));
     } else {
-      weights.merge(it.shelf(), sign * it.entry().weight(), Long::sum);
+      Queue queue = queueOf(it.shelf());
+      queue.byTurn.remove(it.turn(), slot);
+      queue.weight -= it.entry().weight();
     }
   }
 
-  private NumberedTable<byte[]> queueOf(Shelf shelf) {
-    return shelves.computeIfAbsent(shelf, _ -> new NumberedTable<>());
+  private Queue queueOf(Shelf shelf) {
+    return queues.computeIfAbsent(shelf, _ -> new Queue());
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private Shelved open(byte[] packed) {
-    if (packed != lastPacked) {
-      lastOpened = CODEC.decode(Arrays.copyOfRange(packed, Head.BYTES, packed.length));
-      lastPacked = packed;
+  private Head headOf(int slot) {
+    return Head.in(heap.get(slot));
+  }
+
+  private Shelved open(int slot) {
+    if (slot != lastSlot) {
+      lastOpened = CODEC.decode(bodyIn(heap.get(slot)));
+      lastSlot = slot;
     }
     return requireNonNull(lastOpened);
   }
 
-  private int keyOf(Line line) {
-    long hash = LineIndex.hash(seed + line.number(), line.remoteAddress(), line.port(), line.box());
-    return firstKeyOf(line.user(), line.isOverRadius()) | ((int) hash & LINE_BITS);
+  private static ByteBuffer bodyIn(ByteBuffer packed) {
+    return packed.position(packed.position() + Head.BYTES);
   }
 
-  private int firstKeyOf(String principal, boolean overRadius) {
-    int ofUser = (int) LineIndex.hash(seed ^ principal.hashCode()) & 0x7fff_0000;
-    return overRadius ? ofUser | (LINE_BITS + 1) : ofUser;
+  private long keyOf(Line line) {
+    long hash = KeyHash.of(seed + line.number(), line.remoteAddress(), line.port(), line.box());
+    return firstKeyOf(line.device(), line.user(), line.isOverRadius()) | (hash & LINE_BITS);
+  }
+
+  private long firstKeyOf(String device, String principal, boolean overRadius) {
+    return firstKeyOf(device)
+        | (KeyHash.of(seed, principal) & USER_BITS)
+        | (overRadius ? RADIUS_BIT : 0);
+  }
+
+  private long firstKeyOf(String device) {
+    return KeyHash.of(seed, device) & ~BELOW_DEVICE;
   }
 }

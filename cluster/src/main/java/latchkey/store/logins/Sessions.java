@@ -47,7 +47,12 @@ public record Sessions(
   }
 
   boolean hasHeard(SessionRecord record) {
-    return Arrays.stream(heard).anyMatch(id -> id == (int) record.id());
+    for (long id : heard) {
+      if (id == (int) record.id()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   Sessions hearing(SessionRecord record) {

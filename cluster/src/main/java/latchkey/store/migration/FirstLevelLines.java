@@ -30,7 +30,7 @@ import latchkey.store.logins.Lines;
 import latchkey.store.logins.Login;
 import latchkey.store.logins.LoginPage;
 import latchkey.store.logins.Opening;
-import latchkey.store.tables.NumberedTable;
+import latchkey.store.migration.shells.NumberedTable;
 import latchkey.wire.Codec;
 import latchkey.wire.FrozenPart;
 

@@ -1,25 +1,26 @@
 package latchkey.store.tables;
 
+import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * How many of something a shard holds for each principal. No snapshot has it, since it is derived.
+ * How many of something a shard holds for each principal or device. No snapshot has it, since it is derived.
  */
 public final class Holdings {
-  /** One principal's count. It is good for as long as that is not 0. */
+  /** One name's count. It is good for as long as that is not 0. */
   public static final class Held {
-    private final String principal;
+    private final String name;
     private long count;
 
-    private Held(String principal) {
-      this.principal = principal;
+    private Held(String name) {
+      this.name = name;
     }
   }
 
   private static final long TOKEN_BYTES = 450;
 
-  private final Map<String, Held> byPrincipal = new HashMap<>();
+  private final Map<String, Held> byName = new HashMap<>();
   private final long perUnit;
   private long total;
 
@@ -36,15 +37,15 @@ public final class Holdings {
     return new Holdings(TOKEN_BYTES);
   }
 
-  public void add(String principal, long change) {
+  public void add(String name, long change) {
     if (change != 0) {
-      add(byPrincipal.computeIfAbsent(principal, Held::new), change);
+      add(byName.computeIfAbsent(name, Held::new), change);
     }
   }
 
   /** Returns what takes it off again without a look-up. */
-  public Held addOne(String principal) {
-    Held held = byPrincipal.computeIfAbsent(principal, Held::new);
+  public Held addOne(String name) {
+    Held held = byName.computeIfAbsent(name, Held::new);
     add(held, 1);
     return held;
   }
@@ -53,13 +54,18 @@ public final class Holdings {
     total += change;
     held.count += change;
     if (held.count == 0) {
-      byPrincipal.remove(held.principal);
+      byName.remove(held.name);
     }
   }
 
-  public long of(String principal) {
-    Held held = byPrincipal.get(principal);
+  public long of(String name) {
+    Held held = byName.get(name);
     return held == null ? 0 : held.count / perUnit;
+  }
+
+  /** Those whose count is not 0, in no order. */
+  public Stream<String> names() {
+    return byName.keySet().stream();
   }
 
   public long total() {
@@ -67,7 +73,7 @@ public final class Holdings {
   }
 
   public void clear() {
-    byPrincipal.clear();
+    byName.clear();
     total = 0;
   }
 }

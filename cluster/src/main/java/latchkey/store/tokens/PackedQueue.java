@@ -84,7 +84,7 @@ final class PackedQueue<T, O> {
   private T valueAt(int place) {
     Page<O> page = pages.get(place / PAGE_SIZE);
     int at = place % PAGE_SIZE;
-    return codec.decode(Arrays.copyOfRange(page.bytes, page.offsets[at], page.offsets[at + 1]));
+    return codec.decode(ByteBuffer.wrap(page.bytes, page.offsets[at], page.offsets[at + 1] - page.offsets[at]));
   }
 
   /** The key must be new. */

@@ -1,5 +1,6 @@
 package latchkey.store.tokens;
 
+import latchkey.model.policy.Policy;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -429,16 +430,18 @@ public final class Tokens {
   private Redemption decide(Unspent token, StoreCommand.Redeem redeem, long nowMs) {
     Line line = redeem.line();
     lines.get().attempted(line, nowMs);
-    Refusal refusal = objection(token, redeem, nowMs);
+    int privilege =
+        mirror.view().privilege(line.user(), line.device(), occasionOf(redeem, nowMs));
+    Refusal refusal = objection(token, redeem, privilege, nowMs);
     if (refusal != null) {
-      return spend(token, redeem, refusal, nowMs).redemption(false, Optional.empty());
+      return spend(token, redeem, refusal, 0, nowMs).redemption(false, Optional.empty());
     }
     if (line.isOverRadius()
         && redeem.sender().isPresent()
         && attributesOf(redeem).array().length == 0) {
       throw new Refused(Refusal.NO_LEASE, "The server has yet to learn of the user's role.");
     }
-    Receipt receipt = spend(token, redeem, null, nowMs);
+    Receipt receipt = spend(token, redeem, null, privilege, nowMs);
     lines
         .get()
         .open(
@@ -472,7 +475,7 @@ public final class Tokens {
       throw new Refused(Refusal.NO_LEASE);
     }
     if (token.misused().size() >= MAX_MISUSES) {
-      spend(token, redeem, Refusal.UNKNOWN_TOKEN, nowMs);
+      spend(token, redeem, Refusal.UNKNOWN_TOKEN, 0, nowMs);
     } else if (redeem.sender().isPresent()) {
       unspent.put(token.hash(), token.misusedBy(redeem.sender().get().request()));
     }
@@ -480,7 +483,7 @@ public final class Tokens {
   }
 
   private Receipt spend(
-      Unspent token, StoreCommand.Redeem redeem, @Nullable Refusal refusal, long nowMs) {
+      Unspent token, StoreCommand.Redeem redeem, @Nullable Refusal refusal, int privilege, long nowMs) {
     Line line = redeem.line();
     var receipt =
         new Receipt(
@@ -488,12 +491,7 @@ public final class Tokens {
             redeem.request(),
             token.minted().subject().id(),
             Optional.ofNullable(refusal),
-            refusal == null
-                ? mirror
-                    .view()
-                    .privilege(
-                        line.user(), line.device(), redeem.occasion(nowMs).asReadAt(mirror.level()))
-                : 0,
+            privilege,
             nowMs,
             redeem.sender().map(Sender::request),
             token.misused(),
@@ -512,11 +510,11 @@ public final class Tokens {
     return receipt;
   }
 
-  private @Nullable Refusal objection(Unspent token, StoreCommand.Redeem redeem, long nowMs) {
+  private @Nullable Refusal objection(Unspent token, StoreCommand.Redeem redeem, int privilege, long nowMs) {
     Refusal refusal =
         redeem.standing() == Standing.STALE
             ? Refusal.STALE
-            : againstNow(token.minted(), redeem.occasion(nowMs).asReadAt(mirror.level()));
+            : againstNow(token.minted(), privilege, occasionOf(redeem, nowMs));
     if (refusal != null || redeem.locked().isPresent()) {
       return redeem.locked().orElse(refusal);
     }
@@ -524,12 +522,16 @@ public final class Tokens {
   }
 
   /** It passed the marks at its mint, so they matter only if one may have hit its line since. */
-  private @Nullable Refusal againstNow(Minted token, Occasion occasion) {
+  private @Nullable Refusal againstNow(Minted token, int privilege, Occasion occasion) {
     long touchedAt = mirror.touches().latest(token.signIn().principal(), token.device());
-    View view = mirror.view();
-    return touchedAt > token.mintIndex()
-        ? view.against(token, occasion)
-        : view.lackOfRole(token, occasion);
+    if (touchedAt > token.mintIndex()) {
+      return mirror.view().against(token, occasion);
+    }
+    return privilege == Policy.NO_ROLE ? Refusal.NO_ROLE : null;
+  }
+
+  private Occasion occasionOf(StoreCommand.Redeem redeem, long nowMs) {
+    return redeem.occasion(nowMs).asReadAt(mirror.level());
   }
 
   /** The sender's inventory may be older than this shard's, in which the address is another's. */
@@ -537,8 +539,8 @@ public final class Tokens {
     Line line = redeem.line();
     return token.device().equals(line.device())
         && token.signIn().principal().equals(line.user())
-        && redeem.sender().stream()
-            .allMatch(sender -> mirror.view().estate().isAt(line.device(), sender.address()));
+        && (redeem.sender().isEmpty()
+            || mirror.view().estate().isAt(line.device(), redeem.sender().get().address()));
   }
 
   /** Whether the token's own box has sent it, through a server that has an older record of it. */

@@ -8,7 +8,6 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import latchkey.model.estate.Lineage;
-import latchkey.store.tables.LineIndex;
 import latchkey.wire.Since;
 import org.jspecify.annotations.Nullable;
 

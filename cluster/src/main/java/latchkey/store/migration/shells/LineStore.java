@@ -12,8 +12,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import latchkey.model.platforms.Line;
-import latchkey.store.tables.LineIndex;
-import latchkey.store.tables.NumberedTable;
+import latchkey.store.tables.KeyHash;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -192,11 +191,11 @@ final class LineStore {
   }
 
   private int keyOf(Line line) {
-    long hash = LineIndex.hash(seed + line.number(), line.remoteAddress(), line.port(), line.box());
+    long hash = KeyHash.of(seed + line.number(), line.remoteAddress(), line.port(), line.box());
     return firstKeyOf(line.user()) | ((int) hash & LINE_BITS);
   }
 
   private int firstKeyOf(String principal) {
-    return (int) LineIndex.hash(seed ^ principal.hashCode()) & Integer.MAX_VALUE & ~LINE_BITS;
+    return (int) KeyHash.of(seed ^ principal.hashCode()) & Integer.MAX_VALUE & ~LINE_BITS;
   }
 }

@@ -1,4 +1,4 @@
-package latchkey.store.tables;
+package latchkey.store.migration.shells;
 
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -29,22 +29,6 @@ public final class LineIndex<T> {
 
   private LineIndex(int bit) {
     this.bit = bit;
-  }
-
-  /** For making keys. */
-  public static long hash(long seed, String... texts) {
-    long mixed = mix(seed);
-    for (String text : texts) {
-      for (int at = 0; at < text.length(); at++) {
-        mixed = mix(mixed ^ text.charAt(at));
-      }
-      mixed = mix(mixed);
-    }
-    return mixed;
-  }
-
-  private static long mix(long value) {
-    return Long.rotateLeft(value * 0x9e3779b97f4a7c15L, 29);
   }
 
   public boolean isEmpty() {

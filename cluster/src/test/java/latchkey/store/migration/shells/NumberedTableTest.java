@@ -1,4 +1,4 @@
-package latchkey.store.tables;
+package latchkey.store.migration.shells;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

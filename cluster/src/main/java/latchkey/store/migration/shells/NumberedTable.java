@@ -1,4 +1,4 @@
-package latchkey.store.tables;
+package latchkey.store.migration.shells;
 
 import java.util.ArrayList;
 import java.util.Arrays;
