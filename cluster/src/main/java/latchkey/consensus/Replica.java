@@ -370,10 +370,10 @@ public final class Replica<C> implements ReplicatedLog.Listener {
 
   /** Waits for the loop's present work, so that requests which arrived together share an entry. */
   private void flushSoon() {
-    if (flushDue || queue.isEmpty() || inFlight.size() >= pace.entriesInFlight()) {
+    if (flushDue || queue.isEmpty() || inFlight.size() >= (latchkey.wire.Probe.mode.contains("two") ? 2 : pace.entriesInFlight())) {
       return;
     }
-    long waitMs = inFlight.isEmpty() ? 0 : appendedAtMs + pace.spacingMs() - loop.monotonicMs();
+    long waitMs = inFlight.isEmpty() || latchkey.wire.Probe.mode.contains("now") ? 0 : appendedAtMs + pace.spacingMs() - loop.monotonicMs();
     if (waitMs <= 0 || queuedBytes >= ENTRY_BYTES) {
       flushDue = true;
       loop.execute(this::flush);

@@ -12,7 +12,7 @@ import latchkey.runtime.Loop;
 public final class NettyLoop implements Loop, AutoCloseable {
   private final EventLoop eventLoop;
   private final Consumer<Throwable> onCrash;
-  private final long originNanos = System.nanoTime();
+  public long originNanos = System.nanoTime();
 
   /** A loop that halts the process if a task throws, since the task may be half done. */
   public NettyLoop(String name) {
@@ -22,6 +22,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
   public NettyLoop(String name, Consumer<Throwable> onCrash) {
     this.eventLoop = Transport.newEventLoop(name);
     this.onCrash = onCrash;
+  }
+
+  public NettyLoop(EventLoop existing, long origin) {
+    eventLoop = existing;
+    onCrash = Halt::because;
+    originNanos = origin;
   }
 
   public EventLoop eventLoop() {
@@ -82,7 +88,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   private void runGuarded(Runnable task) {
     try {
+      long from = System.nanoTime();
       task.run();
+      if (System.nanoTime() - from > 2_000_000) { latchkey.wire.Probe.slow(Thread.currentThread().getName().replaceAll("-[0-9]+", "") + ":" + task.getClass().getSimpleName().replaceAll("[$].*", ""), from, 2000); }
     } catch (Throwable failure) {
       onCrash.accept(failure);
     }

@@ -84,6 +84,12 @@ final class Node {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Halt.because(failure));
     var node = new Node(config, true);
     node.warnOf(node.credentials::expiry);
+    latchkey.wire.Probe.start();
+    latchkey.wire.Probe.links = thread -> {
+      var its = new NettyLoop((io.netty.channel.EventLoop) thread, node.loop.originNanos);
+      return new Surroundings(config.identity(), node.layouts, config.settings(), its,
+          new TlsLink(its, node.credentials, node.book, node::addressOf), node.around.random(), node.around.level()).sendingAt(latchkey.wire.Level.OLDEST_SERVED);
+    };
     node.watchFiles(configFile);
     node.loop.execute(node::lookUpMembers);
     node.loop.every(LOOK_UP_PERIOD_MS, node::lookUpMembers);

@@ -47,7 +47,9 @@ final class Compaction {
         .name("snapshot-write")
         .start(
             () -> {
+              long from = System.nanoTime();
               writer.write(state);
+              latchkey.wire.Probe.slow("snapshot", from, 0);
               done.run(writer.copy());
             });
   }

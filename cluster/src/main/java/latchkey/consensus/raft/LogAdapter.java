@@ -92,9 +92,11 @@ final class LogAdapter implements LogStorage {
   @Override
   public int appendEntries(List<LogEntry> entries) {
     health.syncBegan();
+    long from = System.nanoTime();
     boolean kept =
         storage.promise(() -> log.append(entries.stream().map(LogAdapter::ours).toList()));
     health.syncEnded();
+    latchkey.wire.Probe.slow("sync", from, 2000);
     return kept ? entries.size() : 0;
   }
 

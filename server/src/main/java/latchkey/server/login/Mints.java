@@ -50,6 +50,8 @@ public final class Mints {
   /** Wrapped already, or a future would wrap each refusal of a flood and trace its stack. */
   private final CompletionException shed = new CompletionException(new Refused(Refusal.OVERLOADED));
 
+  @SuppressWarnings("ThreadLocalUsage")
+  private final ThreadLocal<java.util.Map<Layout.Shard, latchkey.store.StoreClient>> ownClients = ThreadLocal.withInitial(java.util.HashMap::new);
   private final Core core;
   private final HogsFirst throttle;
   private final Naming naming;
@@ -205,16 +207,17 @@ public final class Mints {
       String id = id();
       String[] record = Core.withOutcome("ok", fields, List.of("token", id));
       Depositor depositor = core.depositors.of(home);
+      boolean own = latchkey.wire.Probe.mode.contains("own") && Thread.currentThread().getName().startsWith("api-");
       var decision =
-          core.shard(home)
+          (own ? ownClients.get().computeIfAbsent(home, _ -> new latchkey.store.StoreClient((latchkey.consensus.Surroundings) latchkey.wire.Probe.links.apply(thread), home)) : core.shard(home))
               .prepare(
                   core.knowledge().indexFor(signIn.principal(), deviceName),
                   () -> attemptAt(home, depositor.recordOf("mint", record)),
                   Issued.class,
                   Turns.Rank.MINT.place(),
                   deadlineMs);
-      return core.turns
-          .call(Turns.Rank.MINT, decision)
+      return (own ? decision.get() : core.turns
+          .call(Turns.Rank.MINT, decision))
           .whenComplete((_, failure) -> wasSent |= !Refused.isUnsent(failure))
           .thenApplyAsync(
               issued -> {
