@@ -112,10 +112,11 @@ final class Servers {
         if (exchange.answeredUs() < absence.fault.undoUs() || Need.of(exchange).isRecord()) {
           continue;
         }
-        if (Answers.decided(exchange)) {
-          absence.firstAnswerUs = Math.min(absence.firstAnswerUs, exchange.answeredUs());
-        } else {
+        if (!Answers.decided(exchange)) {
           absence.lastSilenceUs = Math.max(absence.lastSilenceUs, exchange.sentUs());
+        } else if (!absence.isRestart() || exchange.sentUs() >= absence.fault.appliedUs()) {
+          // The answer to an earlier request is the old process's, however late it is read.
+          absence.firstAnswerUs = Math.min(absence.firstAnswerUs, exchange.answeredUs());
         }
       }
     }

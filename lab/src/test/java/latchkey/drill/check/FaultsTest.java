@@ -204,6 +204,20 @@ class FaultsTest {
   }
 
   @Test
+  void aKilledServersLastAnswerIsNotItsSuccessorsFirst() {
+    drill.hit(KILL, "west-server-0", 5, 5.2);
+    drill
+        .logIn(IOS, 1)
+        .add(new Exchange(Exchange.Kind.COMMAND, Script.SHOW, 0, WEST_0, us(4.9), 0, (int) us(0.4), YES, ""))
+        .command(9, UNREACHED)
+        .command(12, YES)
+        .command(15, UNREACHED);
+
+    assertThat(drill.findings().unexplained(Operation.AUTHORIZE)).isEqualTo(1);
+    assertThat(drill.outcome().restartToAnswerMaxUs()).isEqualTo(us(6.81));
+  }
+
+  @Test
   void aServerThatNeverComesBackBreaksP11() {
     drill.hit(KILL, "west-server-0", 5, 10);
     drill.logIn(IOS, 1).command(40, UNREACHED);
