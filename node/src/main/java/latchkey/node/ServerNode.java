@@ -52,6 +52,7 @@ import latchkey.server.oidc.OidcProvider;
 import latchkey.server.signin.Hashing;
 import latchkey.server.signin.IdentityProvider;
 import latchkey.server.snapshot.Folder;
+import latchkey.server.snapshot.Neighbours;
 import latchkey.server.snapshot.Rewrites;
 import latchkey.server.snapshot.Seal;
 import latchkey.server.snapshot.Snapshots;
@@ -112,6 +113,9 @@ public final class ServerNode {
             .drawingNoncesFrom(new SecureRandom());
     var seal = new Seal(keyring, process.cluster(), process.identity().region());
     snapshots = new Snapshots(new Folder(config.snapshotDir()), seal, metrics);
+    if (CROWDED) {
+      snapshots.borrowFrom(new Neighbours(config.snapshotDir(), process.identity().id()));
+    }
     snapshots.onLoss(Halt::because);
     restored = supplyAsync(snapshots::restore, Thread.ofPlatform().daemon().name("restore")::start);
     node = Node.forProcess(process, configFile);
@@ -322,7 +326,9 @@ public final class ServerNode {
         node.loop,
         node.config.settings().snapshotInterval(),
         writer,
-        CROWDED ? rewrites.inTurnsAt(this::turnAtTheDisk) : rewrites);
+        CROWDED
+            ? rewrites.inTurnsAt(this::turnAtTheDisk, node.around.random().nextDouble())
+            : rewrites);
     return mirror;
   }
 

@@ -208,7 +208,9 @@ class FaultsTest {
     drill.hit(KILL, "west-server-0", 5, 5.2);
     drill
         .logIn(IOS, 1)
-        .add(new Exchange(Exchange.Kind.COMMAND, Script.SHOW, 0, WEST_0, us(4.9), 0, (int) us(0.4), YES, ""))
+        .add(
+            new Exchange(
+                Exchange.Kind.COMMAND, Script.SHOW, 0, WEST_0, us(4.9), 0, (int) us(0.4), YES, ""))
         .command(9, UNREACHED)
         .command(12, YES)
         .command(15, UNREACHED);

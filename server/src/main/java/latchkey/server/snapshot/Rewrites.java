@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param spread the intervals for which this server puts off a base that only shortens a replay
  * @param cpuIsShort is asked once in each interval, on the loop
  * @param disk gives the turn to write a base as the action that ends it, or null if that is taken
+ * @param lag the part of an interval by which this server's intervals are late
  */
-public record Rewrites(int spread, BooleanSupplier cpuIsShort, Supplier<@Nullable Runnable> disk) {
+public record Rewrites(
+    int spread, BooleanSupplier cpuIsShort, Supplier<@Nullable Runnable> disk, double lag) {
   static final Rewrites AT_ONCE = new Rewrites(0, () -> false);
 
   private static final int MOST_SPREAD = 8;
@@ -25,12 +27,16 @@ public record Rewrites(int spread, BooleanSupplier cpuIsShort, Supplier<@Nullabl
   static final int MOST_INTERVALS_FOR_THE_DISK = 40;
 
   Rewrites(int spread, BooleanSupplier cpuIsShort) {
-    this(spread, cpuIsShort, () -> () -> {});
+    this(spread, cpuIsShort, () -> () -> {}, 0);
   }
 
-  /** For a crowd, whose bases would otherwise hold up the syncs of members on the same disk. */
-  public Rewrites inTurnsAt(Supplier<@Nullable Runnable> shared) {
-    return new Rewrites(spread, cpuIsShort, shared);
+  /**
+   * For a crowd, whose bases would otherwise hold up the syncs of members on the same disk. One
+   * base at a time takes little CPU, so none waits for that. Each server needs a lag of its own, or
+   * all would ask for the turn at the same moment of each interval, and one would get it.
+   */
+  public Rewrites inTurnsAt(Supplier<@Nullable Runnable> shared, double ownLag) {
+    return new Rewrites(spread, () -> false, shared, ownLag);
   }
 
   /** What to run once the base is written, or null if it must wait. */

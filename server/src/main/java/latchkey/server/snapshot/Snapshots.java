@@ -50,6 +50,7 @@ public final class Snapshots {
   /** The view that was last handed to the writer, or null if the mirror has jumped since. */
   private @Nullable View handedOver;
 
+  private @Nullable Neighbours neighbours;
   private Executor writer = Runnable::run;
   private int intervalsPutOff;
 
@@ -74,9 +75,17 @@ public final class Snapshots {
     onLoss = action;
   }
 
+  /** Call it before {@link #restore}. */
+  public void borrowFrom(Neighbours others) {
+    neighbours = others;
+  }
+
   /** The view to start from. This blocks. Snapshots that do not open are reported and deleted. */
   public View restore() {
     View view = View.EMPTY;
+    if (neighbours != null) {
+      neighbours.borrow();
+    }
     try {
       chains.read();
       finds.read();
@@ -140,8 +149,7 @@ public final class Snapshots {
           }
         });
     finds.writeOn(writer);
-    loop.every(
-        interval.toMillis(),
+    Runnable handOver =
         () -> {
           boolean cpuWasShort = rewrites.cpuIsShort().getAsBoolean();
           if (!writing) {
@@ -151,6 +159,13 @@ public final class Snapshots {
             handedOver = view;
             writer.execute(() -> save(before, view, rewrites, cpuWasShort));
           }
+        };
+    long intervalMs = interval.toMillis();
+    loop.schedule(
+        Math.round(intervalMs * (1 + rewrites.lag())),
+        () -> {
+          loop.every(intervalMs, handOver);
+          handOver.run();
         });
   }
 
@@ -179,6 +194,9 @@ public final class Snapshots {
       storage.delete(name);
     } catch (IOException e) {
       cause.addSuppressed(e);
+    }
+    if (neighbours != null) {
+      neighbours.discardBorrowed();
     }
     onLoss.accept(cause);
   }

@@ -35,7 +35,18 @@ record Span(boolean isBase, long after, long through) {
     return spans;
   }
 
-  private static Optional<Span> parse(String name) {
+  /** How far these lead if all of them open. They must come oldest first. */
+  static long reachOf(Iterable<Span> spans) {
+    long reach = 0;
+    for (Span span : spans) {
+      if (span.isBase() || span.continues(reach)) {
+        reach = span.through();
+      }
+    }
+    return reach;
+  }
+
+  static Optional<Span> parse(String name) {
     Matcher parts = NAME.matcher(name);
     if (!parts.matches()) {
       return Optional.empty();

@@ -146,7 +146,7 @@ class SnapshotsTest {
     var asked = new AtomicInteger();
     rewrites =
         Rewrites.AT_ONCE.inTurnsAt(
-            () -> asked.getAndIncrement() < takenIntervals ? null : ended::incrementAndGet);
+            () -> asked.getAndIncrement() < takenIntervals ? null : ended::incrementAndGet, 0.5);
     start(storage);
     mirror.jumpTo(mirror.next(revocations(1)).view());
 
