@@ -172,6 +172,7 @@ def all_jobs() -> dict[str, Job]:
         Job("unit", [*built, "surefire:test", "-Dmaven.test.failure.ignore"]),
         *(Job(name, [*failsafe, f"-Dit.test={name}", f"-Dlane={name}"]) for name in classes),
         Script("every_ending", []),
+        Script("denial-busy-machine-starves-a-servers-view", []),
         *known_issues(),
     ]
     return {job.name: job for job in jobs}

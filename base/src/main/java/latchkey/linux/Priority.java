@@ -13,7 +13,13 @@ import java.nio.file.Path;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Predicate;
 
-/** Says which work gets a CPU first when CPUs are short. */
+/**
+ * Says which work gets a CPU first when CPUs are short.
+ *
+ * <p>No thread may yield much. Whatever its work, it can lose the CPU while it holds a lock of the
+ * JVM's or owes a safepoint, and requests then wait for its next turn. With a seventieth of a share
+ * that takes seconds; see journal/what-a-lease-may-wait-for.md.
+ */
 public final class Priority {
   private static final int PRIO_PROCESS = 0;
 
@@ -23,12 +29,14 @@ public final class Priority {
   /** About a tenth of an ordinary thread's share, and only while CPUs are short. */
   private static final int STEPS = 10;
 
+  /** About a third. Compilers hold the JVM's locks far more often than other threads do. */
+  private static final int COMPILER_STEPS = 5;
+
   /** About thirty times an ordinary share. */
   private static final int HIGH = -15;
 
   private static final int RAISED = -10;
 
-  private static final int LOWEST = 19;
   private static final double WEIGHT_PER_STEP = 1.25;
   private static final Path SESSION = Path.of("/proc/self/autogroup");
 
@@ -82,16 +90,17 @@ public final class Priority {
   }
 
   /**
-   * Leaves the JVM's optimizing compiler the CPU that nothing else wants. It would take several
-   * cores of a new process for many seconds, when the quick compiler's code is what requests need.
+   * The JVM's optimizing compiler would take several cores of a new process for many seconds, when
+   * the quick compiler's code is what requests need.
    */
   public static void lowerOptimizingCompiler() {
-    setNice(name -> name.startsWith("C2 Compiler"), LOWEST);
+    setNice(name -> name.startsWith("C2 Compiler"), ordinary() + COMPILER_STEPS);
   }
 
   /** Both come in bursts, which on a small share of a CPU would hold up commands for seconds. */
   public static void lowerCompilersAndHandshakes() {
-    setNice(name -> name.contains("Compiler") || name.startsWith("link-handshake"), STEPS);
+    setNice(name -> name.contains("Compiler"), ordinary() + COMPILER_STEPS);
+    setNice(name -> name.startsWith("link-handshake"), ordinary() + STEPS);
   }
 
   /** Puts this thread before others of its session, if the process has the right to. */
@@ -168,12 +177,17 @@ public final class Priority {
     }
   }
 
-  /** Has this thread yield to the process's others. Where that is forbidden, it runs as they do. */
-  public static void lower() {
-    var linux = new Linux();
-    int own = linux.call(Call.GETPRIORITY, PRIO_PROCESS, 0, 0);
-    if (own > 0) {
-      linux.call(Call.SETPRIORITY, PRIO_PROCESS, 0, NICE_BASE - own + STEPS);
-    }
+  /**
+   * Has this thread yield to the process's others. Where that is forbidden, it runs as they do. A
+   * thread inherits its starter's nice value, so the steps are not counted from its own.
+   */
+  private static void lower() {
+    new Linux().call(Call.SETPRIORITY, PRIO_PROCESS, 0, ordinary() + STEPS);
+  }
+
+  /** The nice value of the process's first thread, which nothing here lowers. */
+  private static int ordinary() {
+    int first = new Linux().call(Call.GETPRIORITY, PRIO_PROCESS, ProcessHandle.current().pid(), 0);
+    return first > 0 ? NICE_BASE - first : 0;
   }
 }
