@@ -229,7 +229,10 @@ public enum Feature {
   /** Closed audit files are stored by column. */
   AUDIT_COLUMNS(7),
   /** A server polls only the shard that takes its audit records, and seldom the others. */
-  AUDIT_HOLDERS(7);
+  AUDIT_HOLDERS(7),
+
+  /** A token's mark ends a shell on another port only if that token can have taken it unseen. */
+  PORTS_BY_TOKEN(7);
 
   private final int level;
 

@@ -299,7 +299,7 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
       case Proposal.Resolve question -> resolve(question);
       case Proposal.Rehome(SignIn by, Drains.Order order) -> {
         ChangeRules.checkAdmin(by, view(), nowMs);
-        yield settle(view().growths().after(order, view().index() + 1));
+        yield settle(view().growths().after(order, view().index() + 1, view().level()));
       }
       case Proposal.Grow(SignIn by, Growth growth) -> grow(by, growth);
       case Proposal.ApplyPlan(long basis, Proposal.ApplyEdits change, Footprint footprint) ->

@@ -411,6 +411,17 @@ class LoginRightsTest {
   }
 
   @Test
+  void aPortInDoubtOutlastsAMarkOnATokenForAnotherDevice() {
+    Session shell = shard.logIn("alice", router);
+    shard.revoke(shard.mint("alice", router).token());
+    shard.logInOverRadius(shard.signIn("alice"), router, "2");
+
+    shard.revoke(shard.mint("alice", nexus).token());
+
+    assertThat(shell.command()).isEmpty();
+  }
+
+  @Test
   void aRadiusLoginPutsAPortInDoubtOnlyOfLaterMarks() {
     Session shell = shard.logIn("alice", router);
     shard.revoke(shard.mint("alice", nexus).token());

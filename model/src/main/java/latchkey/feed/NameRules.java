@@ -183,6 +183,12 @@ public final class NameRules {
         : byMarks;
   }
 
+  /** Whether a login that took the line's port unseen, after this index, may have been revoked. */
+  public boolean mayBeRevokedUnseen(Line line, long index) {
+    return plainRetiredAt(line.user(), line.device()) > index
+        && (!Feature.PORTS_BY_TOKEN.isOnAt(view.level()) || mayBeHitSince(line, index, true));
+  }
+
   /**
    * What the region's other shards must have reached before a login is taken on this line, or 0.
    * One that lacks both a revocation and the box's new record could still let a revoked shell onto
@@ -263,11 +269,12 @@ public final class NameRules {
       return true;
     }
     if (LoginName.isTag(line.number())) {
-      return retaggedAt(line.user(), line.device()) > redeemedAt && mayBeHitSince(line, redeemedAt);
+      return retaggedAt(line.user(), line.device()) > redeemedAt
+          && mayBeHitSince(line, redeemedAt, inDoubt);
     }
     boolean retiredSince = plainRetiredAt(line.user(), line.device()) > redeemedAt;
     if (retiredSince
-        && (line.kind() == LineKind.SHARED ? mayBeHitSince(line, redeemedAt) : inDoubt)) {
+        && (line.kind() == LineKind.SHARED ? mayBeHitSince(line, redeemedAt, inDoubt) : inDoubt)) {
       return true;
     }
     // Nobody knows on which boxes a numbered name was barred.
@@ -280,7 +287,7 @@ public final class NameRules {
     // The shard of the box's former record may have lagged, and taken a newer login.
     boolean hadTwoRecords = isRecent(tenure.leftAt());
     return mayBeShared(tenure, token)
-        || (line.kind() == LineKind.OWN_PORT && isEndedByTwoHomes(line, redeemedAt))
+        || (line.kind() == LineKind.OWN_PORT && isEndedByTwoHomes(line, redeemedAt, inDoubt))
         || (retiredSince && hadTwoRecords);
   }
 
@@ -297,14 +304,29 @@ public final class NameRules {
    * Whether what retired a standing name after this index may have hit a shell on the line's box. A
    * mark on a token for another device cannot, unless the box may once have been that device.
    */
-  private boolean mayBeHitSince(Line line, long index) {
+  private boolean mayBeHitSince(Line line, long index, boolean inDoubt) {
     Tenure tenure = tenureOf(line);
     return tenure == null
         || Math.max(tenure.takenAt(), tenure.leftAt()) != 0
         || view.estate().lineages().of(line.device()) != null
-        || Math.max(marks.horizon(), marks.newestOnLogins(line.user(), line.device())) > index
+        || Math.max(marks.horizon(), newestThatMayShare(line, index, inDoubt)) > index
         || retirements.ofDevice(line.device()).retaggedAt() > index
         || retirements.era().retaggedAt() > index;
+  }
+
+  /**
+   * The newest mark on a login that may share the line with one from this index. A token from after
+   * its region was called lost cannot take a port unseen: only this login's home can redeem it.
+   */
+  private long newestThatMayShare(Line line, long index, boolean inDoubt) {
+    Device device = view.estate().devices().get(line.device());
+    return line.kind() == LineKind.OWN_PORT
+            && !inDoubt
+            && device != null
+            && view.drains().splitsOf(device.region()) != 0
+            && view.drains().splitAt(device.region()) <= index
+        ? marks.newestOnStrayLogins(line.user(), line.device())
+        : marks.newestOnLogins(line.user(), line.device());
   }
 
   /**
@@ -338,9 +360,9 @@ public final class NameRules {
   /**
    * For a port whose plain name is retired. A login since the split was taken as on a shared line.
    */
-  private boolean isEndedByTwoHomes(Line line, long redeemedAt) {
+  private boolean isEndedByTwoHomes(Line line, long redeemedAt, boolean inDoubt) {
     return hasTwoHomes(line.device())
-        && (redeemedAt < splitAt(line.device()) || mayBeHitSince(line, redeemedAt));
+        && (redeemedAt < splitAt(line.device()) || mayBeHitSince(line, redeemedAt, inDoubt));
   }
 
   /** When the device's region was called lost, or 0. */

@@ -162,7 +162,7 @@ public record View(
     boolean endsAnEra = 0 < index && index < newIndex && Feature.CAUTIOUS_RESTORES.isOnAt(level);
     return new View(newIndex, level, estate, marks.withHorizon(newIndex), Map.of())
         .with(
-            growths.with(drains().inAnEraFrom(newIndex)),
+            growths.with(drains().inAnEraFrom(newIndex, level)),
             endsAnEra
                 ? lost.with(List.of(), keptIndex).withPassed(hasNames() ? passed : new long[0])
                 : lost,
@@ -369,7 +369,22 @@ public record View(
     Marks after = marks.with(written, index + 1, level);
     after = Feature.COUNTED_SHELLS.isOnAt(level) ? after.withOwnersOf(written, index + 1) : after;
     after = hasNames() ? after.withSignInsOf(Mark.revokedBy(written), index + 1) : after;
+    if (drains().all().stream().anyMatch(it -> it.splits() != 0)) {
+      after =
+          after.withStrays(
+              Mark.revokedBy(written).stream().filter(this::isAStray).toList(), index + 1);
+    }
     return new Step(new View(index + 1, level, next, after, nextStaged), written);
+  }
+
+  /** Whether this is a token that an earlier home of its device may have. */
+  private boolean isAStray(Subject subject) {
+    if (subject.kind() != Subject.Kind.TOKEN) {
+      return false;
+    }
+    Device device = estate.devices().get(subject.device());
+    return device == null
+        || !Minted.isFromAfter(drains().splitsOf(device.region()), subject.serial());
   }
 
   private Map<Long, List<List<Edit>>> with(long bulk, List<Edit> edits) {

@@ -2,6 +2,7 @@ package latchkey.simulation;
 
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.ALREADY_USED;
+import static latchkey.simulation.world.Outcome.BARRED;
 import static latchkey.simulation.world.Outcome.CONFLICT;
 import static latchkey.simulation.world.Outcome.LOCKED;
 import static latchkey.simulation.world.Outcome.NO_LOGIN;
@@ -18,6 +19,7 @@ import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -292,6 +294,48 @@ class DrainTest {
     assertThat(shell.name()).isEqualTo(BACKUP);
     assertThat(west.redeem(shell).isYes()).isTrue();
     assertThat(west.run(shell, COMMAND)).isEqualTo(PERMITTED);
+  }
+
+  /** The first round is under the plain name, and the second under a tag. */
+  @InWorlds
+  void aTokenFromAfterALossEndsNoShellOnAnotherPort(long seed) {
+    begin(World.threeRegions(seed));
+    callLostInACut();
+    var signedIn = east.signIn(BACKUP);
+    var spared = new ArrayList<Shell>();
+
+    for (String round : List.of("tty1", "tty2")) {
+      Shell revoked = east.open(east.connect(signedIn, ROUTER, round + "0"));
+      spared.add(east.open(east.connect(signedIn, ROUTER, round + "1")));
+      assertThat(east.revoke(revoked)).isEqualTo(SAVED);
+      world.runFor(ofSeconds(2));
+
+      assertThat(east.run(revoked, COMMAND)).isEqualTo(REVOKED);
+      assertThat(spared).map(it -> east.run(it, COMMAND)).containsOnly(PERMITTED);
+    }
+    assertThat(spared).map(it -> it.name().equals(BACKUP)).containsExactly(true, false);
+
+    world.heal();
+    world.runFor(ofSeconds(10));
+    admin.move(WEST, WEST);
+    assertThat(spared).map(it -> west.run(it, COMMAND)).containsOnly(PERMITTED);
+  }
+
+  /** A later mark on a token that is known to be elsewhere must not hide the first. */
+  @InWorlds
+  void aShellThatTookItsPortInALostRegionIsDeniedUnderTheHostsLogin(long seed) {
+    begin(World.threeRegions(seed));
+    var thief = west.signIn(BACKUP);
+    callLostInACut();
+    Shell elsewhere = east.open(east.connect(east.signIn(BACKUP), ROUTER, "tty2"));
+    east.open(east.connect(east.signIn(BACKUP), ROUTER, "tty1")).close();
+    Shell unseen = west.open(west.connect(thief, ROUTER, "tty1"));
+
+    assertThat(east.revoke(unseen)).isEqualTo(SAVED);
+    assertThat(east.revoke(elsewhere)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    assertThat(east.run(unseen, COMMAND)).isEqualTo(BARRED);
   }
 
   @InWorlds

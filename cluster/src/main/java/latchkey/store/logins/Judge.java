@@ -147,9 +147,9 @@ public record Judge(View view, long nowMs, Doubts doubts, boolean lostTheUpgrade
   }
 
   /** Whether a login that has taken the port unseen may have been revoked. */
-  private boolean isInDoubt(LineLog log) {
-    long since = doubts.about(log);
-    return since != Long.MAX_VALUE && retiredAt(log.line()) > since;
+  private boolean isInDoubt(LineLog log, Row row) {
+    long since = Math.max(doubts.about(log), row.terms().index());
+    return since != Long.MAX_VALUE && view.names().mayBeRevokedUnseen(log.line(), since);
   }
 
   public Fate fate(LineLog log, Row row) {
@@ -160,7 +160,7 @@ public record Judge(View view, long nowMs, Doubts doubts, boolean lostTheUpgrade
     Line line = log.line();
     Fate fate =
         row.isNamed()
-            ? view.names().fate(row.tokenOn(line), line, row.terms().index(), isInDoubt(log))
+            ? view.names().fate(row.tokenOn(line), line, row.terms().index(), isInDoubt(log, row))
             : Fate.ENDED;
     if (past == Row.Past.BARRED && !fate.isDead()) {
       return Fate.RETIRED;

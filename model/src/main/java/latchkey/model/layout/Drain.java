@@ -18,6 +18,7 @@ import latchkey.wire.Since;
  * @param splitAt the newest index at which its devices got a new home that the old one may not have
  *     heard of, or 0
  * @param begunIn the life of the receiver in which it began the step under way, or 0 if unknown
+ * @param splits how often {@code splitAt} has moved
  */
 public record Drain(
     Plan plan,
@@ -27,7 +28,8 @@ public record Drain(
     long movedAt,
     long lostAt,
     long splitAt,
-    @Since(6) long begunIn) {
+    @Since(6) long begunIn,
+    @Since(7) int splits) {
   /**
    * Regions are given by their place in the layout.
    *

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
+import latchkey.wire.Feature;
 import latchkey.wire.Since;
 import org.jspecify.annotations.Nullable;
 
@@ -73,8 +74,14 @@ public record Drains(List<Drain> all) {
 
   /** See {@link Drain#splitAt}. */
   public long splitAt(String region) {
-    Drain drain = find(it -> it.plan().name().equals(region));
+    Drain drain = named(region);
     return drain == null ? 0 : drain.splitAt();
+  }
+
+  /** See {@link Drain#splits}. */
+  public int splitsOf(String region) {
+    Drain drain = named(region);
+    return drain == null ? 0 : drain.splits();
   }
 
   /** The index of the newest order that changed anything. */
@@ -98,7 +105,7 @@ public record Drains(List<Drain> all) {
   }
 
   /** After an order at this index. Throws {@link Refused} if it does not fit. */
-  public Drains after(Order order, long index) {
+  public Drains after(Order order, long index, int level) {
     Drain.Plan plan = order.plan;
     if (order.lost && plan.to() == plan.region()) {
       throw Refused.invalid("A lost region's devices need another region.");
@@ -117,7 +124,7 @@ public record Drains(List<Drain> all) {
               + plan.name()
               + ". Drain it to that one, or undrain it first.");
     }
-    return order.lost ? losing(plan, index) : planning(plan, index);
+    return order.lost ? losing(plan, index, level) : planning(plan, index);
   }
 
   /** No step is ever taken back. */
@@ -138,17 +145,25 @@ public record Drains(List<Drain> all) {
             index,
             old.lostAt(),
             old.splitAt(),
-            news.begunIn));
+            news.begunIn,
+            old.splits()));
   }
 
   /**
    * After a restore or an override, which ends every login. A move may have got further than this
    * state knows, so it is called off, and any region may still think that it has the devices.
    */
-  public Drains inAnEraFrom(long index) {
+  public Drains inAnEraFrom(long index, int level) {
     return new Drains(
         all.stream()
-            .map(it -> atOnce(it.plan(), it.isMoving() ? it.region() : it.to(), it.lostAt(), index))
+            .map(
+                it ->
+                    atOnce(
+                        it.plan(),
+                        it.isMoving() ? it.region() : it.to(),
+                        it.lostAt(),
+                        index,
+                        level))
             .toList());
   }
 
@@ -160,11 +175,12 @@ public record Drains(List<Drain> all) {
               ? "The devices of " + other.plan().name() + " are still moving."
               : "Only one region is drained at a time. Undrain " + other.plan().name() + " first.");
     }
-    return with(new Drain(plan, index, 0, 0, index, 0, splitAt(plan.name()), 0));
+    return with(
+        new Drain(plan, index, 0, 0, index, 0, splitAt(plan.name()), 0, splitsOf(plan.name())));
   }
 
   /** Devices that the lost region kept for another go back to that one, unless it is lost too. */
-  private Drains losing(Drain.Plan plan, long index) {
+  private Drains losing(Drain.Plan plan, long index, int level) {
     Drain old = of(plan.region());
     if (old != null && hasLeft(plan.region())) {
       return with(
@@ -176,16 +192,17 @@ public record Drains(List<Drain> all) {
               old.movedAt(),
               index,
               old.splitAt(),
-              0));
+              0,
+              old.splits()));
     }
-    Drains next = with(atOnce(plan, plan.to(), index, index));
+    Drains next = with(atOnce(plan, plan.to(), index, index, level));
     for (Drain guest : all) {
       if (guest.region() != plan.region() && guest.needs(plan.region())) {
         next =
             next.with(
                 guest.isLost() && guest.region() != plan.to()
-                    ? atOnce(guest.plan(), plan.to(), guest.lostAt(), index)
-                    : atOnce(guest.plan(), guest.region(), 0, index));
+                    ? atOnce(guest.plan(), plan.to(), guest.lostAt(), index, level)
+                    : atOnce(guest.plan(), guest.region(), 0, index, level));
       }
     }
     if (next.destinationOf(plan.to()) != plan.to()) {
@@ -194,8 +211,13 @@ public record Drains(List<Drain> all) {
     return next;
   }
 
-  private static Drain atOnce(Drain.Plan plan, int to, long lostAt, long index) {
-    return new Drain(plan.atOnceTo(to), index, 0, 0, index, lostAt, index, 0);
+  private Drain atOnce(Drain.Plan plan, int to, long lostAt, long index, int level) {
+    int splits = Feature.PORTS_BY_TOKEN.isOnAt(level) ? splitsOf(plan.name()) + 1 : 0;
+    return new Drain(plan.atOnceTo(to), index, 0, 0, index, lostAt, index, 0, splits);
+  }
+
+  private @Nullable Drain named(String region) {
+    return all.isEmpty() ? null : find(it -> it.plan().name().equals(region));
   }
 
   private Drains with(Drain drain) {

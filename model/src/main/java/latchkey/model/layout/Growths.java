@@ -34,7 +34,7 @@ public record Growths(List<Growth> all, Drains drains) {
   }
 
   /** The drains after this order. Their steps go between shards that must stay as they are. */
-  public Drains after(Drains.Order order, long index) {
+  public Drains after(Drains.Order order, long index, int level) {
     Drain.Plan plan = order.plan();
     if (!order.lost()
         && !drains.follow(order)
@@ -42,7 +42,7 @@ public record Growths(List<Growth> all, Drains drains) {
       throw new Refused(
           Refusal.CONFLICT, "One of the two regions is growing. Try again once it has finished.");
     }
-    return drains.after(order, index);
+    return drains.after(order, index, level);
   }
 
   /** With every addition of shards that the other knows of. */

@@ -77,6 +77,9 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
   /** Starts the id of a logout, so that it never stands in for a revocation of its sign-in. */
   private static final String LOGOUT = "logout:";
 
+  /** Starts the id of a note by {@link #withStrays}. */
+  private static final String STRAY = "stray:";
+
   /** Starts the id under which the end of a local lock is noted. No subject's id does. */
   private static final String SETTLED = "local:";
 
@@ -264,6 +267,20 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
             .distinct()
             .toList();
     return new Marks(horizon, standings, credentials.with(owners, index));
+  }
+
+  /** Notes marks on these tokens, which a home that was called lost may have redeemed. */
+  public Marks withStrays(List<Subject> tokens, long index) {
+    List<String> ids =
+        tokens.stream().map(it -> STRAY + ownerId(it.principal(), it.device())).toList();
+    return new Marks(horizon, standings, credentials.with(ids, index));
+  }
+
+  /** As {@link #newestOnLogins}, but of the principal's tokens only {@link #withStrays} count. */
+  public long newestOnStrayLogins(String principal, String device) {
+    return Math.max(
+        Math.max(newestOnSignIns(principal), revokedAt(Subject.device(device))),
+        credentials.indexOf(STRAY + ownerId(principal, device)));
   }
 
   /** The index of the newest mark on any token of this one's sign-in for its device, or 0. */

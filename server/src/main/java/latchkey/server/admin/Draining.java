@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import latchkey.directory.Proposal;
 import latchkey.directory.Saved;
+import latchkey.feed.View;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.credentials.SignIn;
@@ -72,7 +73,8 @@ public final class Draining {
       return completedFuture(
           List.of("its devices are still moving to " + core.around.layout().nameOf(moving.to())));
     }
-    var _ = core.view().growths().after(order, core.view().index() + 1); // Or else it is refused.
+    View view = core.view();
+    var _ = view.growths().after(order, view.index() + 1, view.level()); // Or else it is refused.
     return obstacles(order)
         .thenCompose(
             found ->

@@ -17,6 +17,7 @@ import latchkey.model.Refused;
 import latchkey.model.credentials.SignIn;
 import latchkey.model.credentials.Token;
 import latchkey.model.estate.Device;
+import latchkey.model.layout.Drains;
 import latchkey.model.layout.Layout;
 import latchkey.model.marks.Minted;
 import latchkey.model.marks.Subject;
@@ -157,7 +158,14 @@ public final class Mints {
       this.signIn = signIn;
       this.deviceName = deviceName;
       this.fields = fields;
-      serial = Minted.serialFor(signIn, deviceName, core.around.random().nextLong());
+      // The layout will also choose its home, so no earlier home gets a token with this stamp.
+      Drains drains = core.around.layout().drains();
+      Device device =
+          drains.all().isEmpty() ? null : core.view().estate().devices().get(deviceName);
+      int splits = device == null ? 0 : drains.splitsOf(device.region());
+      serial =
+          Minted.serialFor(
+              signIn, deviceName, Minted.stamped(core.around.random().nextLong(), splits));
     }
 
     /** A mint is where new load is chosen, so this is where an overload is turned away (P14). */
