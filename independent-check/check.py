@@ -15,6 +15,7 @@ from pathlib import Path
 
 import record
 import soak
+import tracing
 from checker import report
 from checker.lies import all_are_caught
 from cluster.split import split
@@ -38,10 +39,18 @@ def gentle(options: argparse.Namespace) -> bool:
     return soak.on_a_lab(_folder(options), GENTLE, ["--engineers", "9", "--brief"])
 
 
+def features(options: argparse.Namespace) -> bool:
+    """a light load that adds emergency access, services, limited keys, vetoes and the proof"""
+    chosen = {"seed": options.seed, "duration_s": options.duration}
+    plan = dataclasses.replace(GENTLE, sessions_per_s=2, whole_log=True, features=True, **chosen)
+    return soak.on_a_lab(_folder(options), plan, ["--engineers", "9", "--brief"])
+
+
 def long(options):
     """load under seeded random faults, on a lab"""
-    shape = ["--servers", options.servers, "--shards", options.shards, "--engineers", "45"]
-    return soak.on_a_lab(_folder(options), _plan(options), shape)
+    shape = ["--servers", options.servers, "--shards", options.shards, "--engineers", "49"]
+    plan = dataclasses.replace(_plan(options), features=True)
+    return soak.on_a_lab(_folder(options), plan, shape)
 
 
 def scenarios(options):
@@ -72,6 +81,12 @@ def judge(options):
 def lies(options: argparse.Namespace) -> bool:
     """falsify a record in one place at a time, and require that each lie is caught"""
     return all_are_caught(record.read(options.record, options.faults))
+
+
+def trace(options: argparse.Namespace) -> bool:
+    """show each good request that failed, beside the faults, the CPUs and the logs of its time"""
+    print(tracing.trace(record.read(options.record, options.faults), options.record))
+    return True
 
 
 def share(options):
@@ -113,12 +128,24 @@ def _parser():
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
     sub = {}
-    for action in (short, gentle, long, scenarios, sequences, load, judge, lies, share):
+    for action in (
+        short,
+        gentle,
+        features,
+        long,
+        scenarios,
+        sequences,
+        load,
+        judge,
+        lies,
+        trace,
+        share,
+    ):
         sub[action] = commands.add_parser(action.__name__, help=action.__doc__)
         sub[action].set_defaults(action=action)
-    for action in (short, gentle, long, scenarios, sequences, load):
+    for action in (short, gentle, features, long, scenarios, sequences, load):
         sub[action].add_argument("--dir", type=Path, help="a new folder for records and logs")
-    for action in (long, sequences, load):
+    for action in (features, long, sequences, load):
         fresh = random.randrange(10**9)
         sub[action].add_argument("--seed", type=int, default=fresh, help="default: a fresh one")
     for action in (long, load):
@@ -128,6 +155,7 @@ def _parser():
         add("--login-lifetime", type=int, default=60, help="in seconds (default 60)")
         add("--sessions", type=float, default=30, help="begun each second (default 30)")
         add("--processes", type=int, default=3, help="load processes (default 3)")
+    sub[features].add_argument("--duration", type=int, default=135, help="seconds (default 135)")
     sub[long].add_argument("--servers", default="2", help="in each region")
     sub[long].add_argument("--shards", default="1", help="in each region")
     sub[scenarios].add_argument("--group", action="append", choices=runner.GROUPS)
@@ -135,7 +163,7 @@ def _parser():
         sub[action].add_argument("lab_json", type=Path)
     sub[share].add_argument("ours", type=Path, help="written, for this check")
     sub[share].add_argument("rest", type=Path, help="written, for the other load")
-    for action in (judge, lies):
+    for action in (judge, lies, trace):
         add = sub[action].add_argument
         add("record", type=Path, help="the folder that a run wrote")
         add("--faults", type=Path, help="default: faults.jsonl in that folder")

@@ -18,7 +18,14 @@ CUTS = ("cut", "cut_link")
 HALF_FAILURES = ("slow_disk", "isolate", "starve")  # the process goes on running
 SERVING = ("current", "cut")
 # For each event of the audit log, besides accounting: the field that says which success it records.
-AUDITED_IDS = {"sign_in": "sign_in", "mint": "token", "redeem": "token", "change": "request_id"}
+AUDITED_IDS = {
+    "sign_in": "sign_in",
+    "emergency_sign_in": "sign_in",
+    "extend": "request_id",
+    "mint": "token",
+    "redeem": "token",
+    "change": "request_id",
+}
 TASK_PREFIX = "check-"  # begins each accounting record's task id, so that a log can be searched
 
 
@@ -47,6 +54,10 @@ class Call:
     radius: bool = False
     attributes: str = ""  # a digest of those of an Access-Accept
     listens: bool = False  # for a redemption: its Disconnect-Requests are recorded
+    feature: str = ""  # emergency, service, key, revert or proof, whose own rules judge it
+    flaw: str = ""  # what its sender got wrong on purpose
+    expires: float = 0  # when the password or key that it rests on does, or 0 for never
+    seconds: float = 0  # how long an extension was asked for
 
     @property
     def says_revoked(self):
@@ -97,6 +108,7 @@ class Run:
     no_fallback: tuple = ()  # the devices that take ERROR as a reason to ask the next server
     seed: int = 0
     whole_log: bool = False  # whether the records of marks and edits were read back
+    features: bool = False  # whether the stories of load/cast.py were played
 
 
 @dataclass
@@ -128,6 +140,18 @@ class Writer:
     def write(self, entry):
         self._file.write(f"{to_json(entry)}\n".encode())
         return entry
+
+
+class Labelled:
+    """Gives each entry these fields on its way to a Writer."""
+
+    def __init__(self, writer: "Writer | Labelled", **facts: object) -> None:
+        self._writer, self._facts = writer, facts
+
+    def write(self, entry: Call) -> Call:
+        for name, value in self._facts.items():
+            setattr(entry, name, value)
+        return self._writer.write(entry)
 
 
 def _read(kind, path):

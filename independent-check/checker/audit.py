@@ -10,6 +10,8 @@ from record import NO, UNSENT, YES
 EVENTS = {
     "key_sign_in": ("sign_in", "sign_in"),
     "code_sign_in": ("sign_in", "sign_in"),
+    "emergency_sign_in": ("emergency_sign_in", "sign_in"),
+    "extend": ("extend", "request"),
     "mint": ("mint", "token"),
     "redeem": ("redeem", "token"),
     "change": ("change", "request"),
@@ -18,7 +20,8 @@ EVENTS = {
 
 def successes(history: History) -> Iterator[Tally]:
     tally = Tally("P13", "each sign-in, mint, login and change that succeeded is in the audit log")
-    for call in history.of(*EVENTS) if history.audited is not None else ():
+    calls = history.of(*EVENTS) + history.of(*EVENTS, feature="emergency")
+    for call in calls if history.audited is not None else ():
         if call.answer == YES:
             event, field = EVENTS[call.op]
             tally.case((event, getattr(call, field)) in history.audited, "it is lost", call)
@@ -71,3 +74,16 @@ def logins(history: History) -> Iterator[Tally]:
             lines = {(e["device"], e.get("port"), e.get("remote_address")) for e in entries}
             tally.case(possible and len(lines) == 1, f"it has {token} on {lines}", *showings)
     yield tally
+
+
+def proofs(history: History) -> Iterator[Tally]:
+    if not history.run.features:
+        return
+    verified = Tally("A5", "audit verify passes sound files, and names each forgery")
+    for call in history.of("verify", feature="proof"):
+        right = call.answer == NO and call.flaw in call.reason if call.flaw else call.answer == YES
+        verified.case(right, "the wrong finding", call)
+    signed = Tally("A6", "each checkpoint is signed, and covers its records as the manual says")
+    for call in history.of("checkpoint", feature="proof"):
+        signed.case(call.answer == YES, call.reason, call)
+    yield from (verified, signed)

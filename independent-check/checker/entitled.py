@@ -24,14 +24,12 @@ def is_excused(history, call):
     timeline, region, home = history.timeline, history.region(call), history.home(call)
     if call.is_verdict and call.op != "change":
         return False
+    if call.text == "revert" and call.reason == "conflict" and _may_lack_the_log(history, call):
+        return True
     if call.reason == "conflict" and not _may_be_refused_as_late(history, call):
         return False
-    needs_directory = call.op in ("change", "code_sign_in")
-    if timeline.outage(call.server, home, needs_directory).touches(call.sent, call.got):
+    if met_an_outage(history, call):
         return True
-    if call.op not in COMMANDS and call.answer == UNDECIDED:
-        if any(timeline.held_up(each).covers(call.got, call.got) for each in (region, home)):
-            return True
     if call.op == "mint" and _is_ahead_of_its_region(history, call):
         return True
     settled = timeline.surely_stale(region).shifted(STALE_SETTLING_S)
@@ -43,6 +41,21 @@ def is_excused(history, call):
     if call.op == "redeem" and was_minted_at_a_heal(history, call):
         return False
     return any(stale(each).touches(history.asked_at(call), call.got) for each in (region, home))
+
+
+def met_an_outage(history, call: Call) -> bool:
+    timeline, region, home = history.timeline, history.region(call), history.home(call)
+    needs_directory = call.op in ("change", "code_sign_in")
+    if timeline.outage(call.server, home, needs_directory).touches(call.sent, call.got):
+        return True
+    held_up = (timeline.held_up(each).covers(call.got, call.got) for each in (region, home))
+    return call.op not in COMMANDS and call.answer == UNDECIDED and any(held_up)
+
+
+def _may_lack_the_log(history, call: Call) -> bool:
+    """A revert reads the audit log, of whichever region took the change."""
+    outages = (history.timeline.outage(call.server, each, True) for each in history.run.shards)
+    return any(each.touches(call.sent, call.got) for each in outages)
 
 
 def _may_be_refused_as_late(history, call) -> bool:

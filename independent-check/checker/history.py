@@ -27,7 +27,7 @@ class History:
         self.audited = record.audited
         self.log = grouped(record.log or (), lambda entry: entry["event"])
         self.calls = sorted(record.calls, key=lambda call: call.sent)
-        self._by_op = grouped(self.calls, lambda call: call.op)
+        self._by_op = grouped(self.calls, lambda call: (call.feature, call.op))
         faults = with_recoveries(record.faults, self.of("status", "members"))
         self.timeline = Timeline(record.run, faults)
         self.copies = functools.cache(self.copies)
@@ -44,8 +44,8 @@ class History:
         self.marks = Marks(self)
         self.names = Retirements(self)
 
-    def of(self, *ops):
-        return [call for op in ops for call in self._by_op.get(op, ())]
+    def of(self, *ops, feature=""):
+        return [call for op in ops for call in self._by_op.get((feature, op), ())]
 
     def outlasts(self, seconds: float) -> bool:
         return bool(self.calls) and seconds < self.calls[-1].got - self.calls[0].sent

@@ -12,7 +12,9 @@ PERMITS = ("P1", "P3", "P4", "P5", "P6a", "P6b", "P6c", "P7b", "P8a", "P9", "D1"
 DENIALS = ("P7a", "P7c", "P10", "P11a", "P12a", "P12b", "P12c", "S1")
 LIES: dict[str, dict] = {
     **dict.fromkeys([*PERMITS, "M2", "M3", "M4", "M5"], PERMIT),
-    **dict.fromkeys(DENIALS, DENY),
+    **dict.fromkeys(["P18a", "P18b", "P18c", "P18d", "P19a", "P19b", "M8", "M10", "K1"], PERMIT),
+    **dict.fromkeys([*DENIALS, "P18e", "P19c", "M9", "K2", "A6"], DENY),
+    "A5": {"answer": SILENT},
     "P2": {"attributes": "others"},
     "P8c": {"answer": NO, "reason": "no_role"},
     "A1": {"request": "never written"},
@@ -39,8 +41,12 @@ def all_are_caught(record: Record) -> bool:
 
 
 def _falsified(record: Record, evidence: tuple[Call, ...], lie: dict) -> Record:
-    """Tells the lie about the last of these calls of which it is not true."""
-    true = next(call for call in reversed(evidence) if dataclasses.replace(call, **lie) != call)
+    """Tells the lie about the last of these calls of which it is not true.
+
+    A permit takes the place of a refusal if it can, since one with no decision may be a resend.
+    """
+    untrue = [call for call in reversed(evidence) if dataclasses.replace(call, **lie) != call]
+    true = max(untrue, key=lambda call: lie is PERMIT and call.answer == NO)
     calls = [dataclasses.replace(call, **lie) if call is true else call for call in record.calls]
     if true.op == "mint" and lie is DENY:  # Nobody can use a token that was never given.
         calls = [call for call in calls if call.op == "mint" or call.token != true.token]

@@ -12,10 +12,15 @@ BLOCKS = {
     "mint": [("lock", "device", "unlock"), NO_ROLE],
     "redeem": [NO_ROLE],
     "exec": [NO_ROLE],
-    "command": [NO_ROLE],
+    "command": [NO_ROLE, ("veto", "command", "lift")],
 }
 KILLING_KINDS = ("revoke", "lock", "logout")
 MARK_KINDS = (*KILLING_KINDS, "unlock")
+
+
+def typed_by(user: str, command: str) -> str:
+    """The subject under which a change notes a `deny_always` rule, or the end of one."""
+    return f"{user}: {command}"
 
 
 class Change:
@@ -49,6 +54,9 @@ class Marks:
         for change in self.changes:
             for mark in change.marks:
                 self._by_mark[mark].append(change)
+
+    def bearing(self, *marks: tuple) -> list[Change]:
+        return [change for mark in marks for change in self._by_mark.get(mark, ())]
 
     def naming(self, call):
         """Each change that names something the call rests on, with the call that issued that.
@@ -93,9 +101,11 @@ class Marks:
     def blocks(self, call):
         """Each change that stops such a call while it stands, with its release or None."""
         for kind, field, releasing in BLOCKS[call.op]:
-            name = call.device if field == "device" else call.user
-            releases = self._by_mark.get((releasing, field, name), ())
-            for block in self._by_mark.get((kind, field, name), ()):
+            name = {"device": call.device, "command": typed_by(call.user, call.text)}.get(
+                field, call.user
+            )
+            releases = self.bearing((releasing, field, name))
+            for block in self.bearing((kind, field, name)):
                 yield block, next((each for each in releases if each.sent > block.sent), None)
 
     def may_be_blocked(self, call):

@@ -3,7 +3,7 @@
 import collections
 
 from checker import audit, bad_machines, cuts, devices, feed, names, revocations, service
-from checker import open_shells, single_use
+from checker import emergency, open_shells, reverts, single_use, stored_secrets
 from checker.history import History
 from record import to_json
 
@@ -38,6 +38,14 @@ RULES = [
     audit.searches,
     audit.changes,
     audit.logins,
+    audit.proofs,
+    emergency.sign_ins,
+    emergency.limits,
+    emergency.extensions,
+    emergency.service,
+    stored_secrets.passwords,
+    stored_secrets.keys,
+    reverts.undone,
     open_shells.listings,
     open_shells.disconnects,
 ]
@@ -72,4 +80,4 @@ def judge(record):
 
 
 def _order(tally):
-    return tally.name[0] != "P", tally.name[0], int(tally.name[1:].rstrip("abc")), tally.name
+    return tally.name[0] != "P", tally.name[0], int(tally.name[1:].rstrip("abcde")), tally.name

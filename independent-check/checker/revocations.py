@@ -20,7 +20,7 @@ def deadlines(history):
     directory_restarts = timeline.restarts(*history.run.directories.values())
     latest_permit = {connected: 0, healed: 0}
     for call in history.of("mint", "redeem", *COMMANDS):
-        through = call.answer == YES or _lets_it_run(history, call)
+        through = call.answer == YES or lets_it_run(history, call)
         change = (through or _proves_a_mark(history, call)) and history.marks.killer(call)
         if not change:
             continue
@@ -43,7 +43,7 @@ def deadlines(history):
     yield from (kept, connected, healed, restarted)
 
 
-def _lets_it_run(history, call: Call) -> bool:
+def lets_it_run(history, call: Call) -> bool:
     """Many devices run a command that gets no answer in time."""
     answered = call.answer in (NO, UNDECIDED) and call.got - call.sent <= ANSWER_S
     if call.op not in COMMANDS or answered:
@@ -94,6 +94,8 @@ def blocks(history):
         "revoke": Tally("M3", "a revoked key signs in no more"),
         "withdraw": Tally("M4", "a withdrawn role stops open logins as fast as a mark does"),
     }
+    if history.run.features:
+        tallies["veto"] = Tally("M8", "a deny_always rule wins over a permit, as fast as a mark")
     for call in history.of(*BLOCKS):
         if call.answer == YES or call.is_verdict:
             asked = history.asked_at(call)

@@ -14,7 +14,7 @@ REDIAL_S = 3  # a second to give up a silent link, one to dial again, and one to
 LAST_ROUND_S = 2  # how long before a cut its last confirmation may have been sent
 _CACHED = (
     *("down", "isolated", "one_bad_member", "held_up", "restarts", "surely_cut", "surely_stale"),
-    *("maybe_stale", "catching_up", "lag", "outage", "_unable_to_pass_on"),
+    *("maybe_stale", "maybe_cut", "catching_up", "lag", "outage", "_unable_to_pass_on"),
 )
 
 
@@ -62,6 +62,11 @@ class Timeline:
         """A witness that is down confirms nothing either."""
         unconfirmed = self.lag(region) | self._no_quorum(self._run.shards[region][0])
         return unconfirmed.shifted(self._run.ceiling_s - LAST_ROUND_S)
+
+    def maybe_cut(self, region: str) -> Spans:
+        """Until the region has surely learnt of the heal, for which it needs its witness."""
+        leaderless = self._no_quorum(self._run.shards[region][0])
+        return self.lag(region) | leaderless.shifted(0, DENY_AFTER_HEAL_S)
 
     def catching_up(self, region: str) -> Spans:
         """From when it surely passed the ceiling until it must serve again."""

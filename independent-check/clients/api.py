@@ -1,22 +1,28 @@
 """What people, jobs and operators ask over HTTPS. Calls are recorded."""
 
+import copy
+import hashlib
 import re
 import secrets
+import subprocess
 from collections import defaultdict, namedtuple
+from pathlib import Path
 
 from clients import names, totp
 from clients.errors import Garbled
 from clients.https import Https
 from clients.recording import recorded
-from record import NO, UNDECIDED, YES, Call
+from record import NO, UNDECIDED, YES, Call, Labelled
 
 ANSWERS = {200: YES, 401: NO, 403: NO, 429: UNDECIDED, 503: UNDECIDED}
 OUTCOMES = {(200, "saved"): YES, (503, "refused"): NO, (504, "unknown"): UNDECIDED, (409, None): NO}
+# A revert first looks its change up, and may be refused before there is anything to save.
+REVERT_OUTCOMES = OUTCOMES | {(status, None): NO for status in (400, 404, 503)}
 MEMBER_AT_WORK = ("leader", "follower")
 MOST_OF_A_KIND = 256  # an edit of more records counts as one of them all
 TOKEN_SHAPE = re.compile("[A-Za-z][A-Za-z0-9]{0,24}")
 
-SignIn = namedtuple("SignIn", "id user credential")
+SignIn = namedtuple("SignIn", "id user credential emergency", defaults=[False])
 Token = namedtuple("Token", "id user name device password")
 
 
@@ -49,8 +55,45 @@ class Api:
         self._https = Https(ca_file, source)
         self._writer = writer
 
+    def labelled(self, **facts: object) -> "Api":
+        """The same connections, with these fields in each call's record."""
+        api = copy.copy(self)
+        api._writer = Labelled(self._writer, **facts)
+        return api
+
     def key_sign_in(self, server, job):
         return self._sign_in("key_sign_in", server, job.name, {"key": job.key})
+
+    def signed_challenge(self, server, engineer, key_file: Path) -> dict | None:
+        """The body of an emergency sign-in, if the server gives a challenge."""
+        asked = {"user": engineer.name}
+        with recorded(self._writer, "challenge", server, **asked) as call:
+            challenge = self._ask(call, server, "/v1/emergency/challenges", asked).get("challenge")
+        if call.answer != YES:
+            return None
+        sign = ["ssh-keygen", "-q", "-Y", "sign", "-n", "latchkey-emergency", "-f", str(key_file)]
+        signature = subprocess.check_output(sign, input=challenge, text=True)
+        return asked | dict(password=engineer.password, challenge=challenge, signature=signature)
+
+    def emergency_sign_in(self, server, body: dict) -> tuple[Call, SignIn | None]:
+        """Each showing of one signature has the same `request`."""
+        request = hashlib.sha256(body["signature"].encode()).hexdigest()[:16]
+        return self._sign_in("emergency_sign_in", server, body["user"], body, request=request)
+
+    def extend(self, server, sign_in: SignIn, seconds: int) -> Call:
+        body = {"request_id": new_request_id(), "duration": f"{seconds}s", "reason": "a check"}
+        facts = {"user": sign_in.user, "sign_in": sign_in.id, "request": body["request_id"]}
+        with recorded(self._writer, "extend", server, seconds=seconds, **facts) as call:
+            reply = self._ask(call, server, "/v1/emergency/extensions", body, sign_in)
+            call.text = reply.get("state", "")
+        return call
+
+    def lock_here(self, server, admin_key: str, principal: str) -> Call:
+        body = {"request_id": new_request_id(), "marks": [{"kind": "lock", "principal": principal}]}
+        with recorded(self._writer, "lock_here", server, user=principal) as call:
+            status, reply = self._https.send(server.api, "/v1/local-marks", body, admin_key)
+            call.answer, call.reason = YES if status == 200 else UNDECIDED, reply.get("code", "")
+        return call
 
     def code_sign_in(self, server, engineer, step, request_id=None):
         """Step 0 sends a wrong code."""
@@ -71,7 +114,9 @@ class Api:
             reply = self._ask(call, server, "/v1/tokens", {"device": device.name}, sign_in)
             if call.answer == YES:
                 name = reply["user"]
-                is_theirs = names.may_be_given(name, sign_in.user, device.platform)
+                is_theirs = names.may_be_given(
+                    name, sign_in.user, device.platform, sign_in.emergency
+                )
                 if not TOKEN_SHAPE.fullmatch(reply["token"]) or not is_theirs:
                     raise Garbled("a token of the wrong shape, or a name that is not the user's")
                 call.token, call.name = reply["id"], "" if name == sign_in.user else name
@@ -93,6 +138,12 @@ class Api:
         """`noted` tells the checker what the change does, in the form of marks."""
         named = _named_in(records)
         return self._change(server, admin, "/v1/changes", records, request_id, noted, named)
+
+    def revert(self, server, admin: SignIn, change: Call, request_id=None, noted=()) -> Call:
+        """Undoes what this call saved."""
+        facts = request_id, noted, change.records, REVERT_OUTCOMES
+        api = self.labelled(text="revert")
+        return api._change(server, admin, "/v1/reverts", {"index": change.index}, *facts)
 
     def close(self, server, admin: SignIn, subjects: list[str], seen: int | None = None) -> Call:
         """Brings plain names back, by default as they are listed now."""
@@ -150,23 +201,24 @@ class Api:
         return reports
 
     def _sign_in(self, op, server, user, body, **facts):
-        sign_in = None
+        sign_in, emergency = None, op == "emergency_sign_in"
+        path = "/v1/emergency/sign-ins" if emergency else "/v1/sign-ins"
         with recorded(self._writer, op, server, user=user, **facts) as call:
-            reply = self._ask(call, server, "/v1/sign-ins", body)
+            reply = self._ask(call, server, path, body)
             if call.answer == YES:
                 call.sign_in = reply["id"]
-                sign_in = SignIn(reply["id"], user, reply["credential"])
+                sign_in = SignIn(reply["id"], user, reply["credential"], emergency)
         return call, sign_in
 
-    def _change(self, server, admin, path, body, request_id, marks, records=()):
+    def _change(self, server, admin, path, body, request_id, marks, records=(), outcomes=OUTCOMES):
         request_id = request_id or new_request_id()
         body = {"request_id": request_id, **body}
         facts = {"request": request_id, "marks": marks, "records": records}
         with recorded(self._writer, "change", server, **facts) as call:
             status, reply = self._https.send(server.api, path, body, admin.credential)
-            if (status, reply.get("outcome")) not in OUTCOMES:
+            if (status, reply.get("outcome")) not in outcomes:
                 raise Garbled(f"{status} {reply}")
-            call.answer = OUTCOMES[status, reply.get("outcome")]
+            call.answer = outcomes[status, reply.get("outcome")]
             call.reason = reply.get("code", "")
             call.index = reply.get("index") or 0
         return call

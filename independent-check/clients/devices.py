@@ -11,7 +11,7 @@ from collections import namedtuple
 from clients import radius, tacacs
 from clients.errors import Garbled
 from clients.recording import recorded
-from record import NO, TASK_PREFIX, UNDECIDED, YES, Call
+from record import NO, TASK_PREFIX, UNDECIDED, YES, Call, Labelled
 
 Dialect = namedtuple("Dialect", "method login_port later_port shell asks_per_command")
 SHELL = ["service=shell", "cmd*"]
@@ -92,6 +92,10 @@ class Devices:
     def __init__(self, writer, proxy):
         self._writer = writer
         self._proxy = proxy
+
+    def labelled(self, **facts: object) -> "Devices":
+        """The same, with these fields in each call's record."""
+        return Devices(Labelled(self._writer, **facts), self._proxy)
 
     def redeem(self, server, use, **facts):
         """Calling this again with the same Use is a retransmit."""

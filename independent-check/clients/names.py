@@ -18,9 +18,9 @@ def is_standing(tagged: str) -> bool:
     return tagged[-1:] in "wxyz"
 
 
-def may_be_given(name: str, principal: str, platform: str) -> bool:
+def may_be_given(name: str, principal: str, platform: str, emergency: bool = False) -> bool:
     """Whether it is one of the principal's names, of a kind and a length that suit the device."""
-    kinds = KINDS.get(platform, {"plain"})
+    kinds = {"sign-in"} if emergency else KINDS.get(platform, {"plain"})
     if name == principal:
         return "plain" in kinds
     before, between = ("_", ".") if platform == "linux" else ("", "+")

@@ -108,6 +108,7 @@ class Fleet:
             no_fallback=[device.name for device in self.devices if device.no_fallback],
             seed=plan.seed,
             whole_log=plan.whole_log,
+            features=plan.features,
         )
 
 

@@ -16,6 +16,11 @@ COMMAND_TIMEOUT_S = 300
 _starting = threading.Lock()
 
 
+def latchkey(*words: object) -> subprocess.CompletedProcess:
+    command = [*LAUNCHER, *map(str, words)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
+
+
 class Lab:
     """A context manager: the lab is up inside it, and down after it whatever happens."""
 
@@ -64,8 +69,7 @@ class Lab:
         self._run("mend", process.id)
 
     def _run(self, verb, *arguments):
-        command = [*LAUNCHER, "lab", verb, *arguments, "--dir", self.folder]
-        done = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
+        done = latchkey("lab", verb, *arguments, "--dir", self.folder)
         if done.returncode:
             raise RuntimeError(f"lab {verb} {' '.join(arguments)}: {done.stdout}{done.stderr}")
 

@@ -39,10 +39,10 @@ def poll(attempt, patience_s, gap_s=0.1):
 
 class Users:
     def __init__(self, fleet, calls_file, proxy=False):
-        writer = Writer(calls_file)
+        self.writer = Writer(calls_file)
         self.fleet = fleet
-        self.api = Api(fleet.ca, writer)
-        self.devices = Devices(writer, proxy)
+        self.api = Api(fleet.ca, self.writer)
+        self.devices = Devices(self.writer, proxy)
         self.sign_in_as_admin()
 
     def sign_in_as_admin(self):

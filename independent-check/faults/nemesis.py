@@ -41,6 +41,7 @@ class Nemesis:
         self._lab, self._fleet, self._users = lab, lab.fleet, users
         self._writer = writer
         self._ceiling_s = plan.ceiling_s
+        self._stale_s = 30 if plan.features else 8  # long enough for extensions to begin and end
         self._turn = threading.Lock() if plan.gentle else contextlib.nullcontext()
         self._old_snapshots = {}
 
@@ -94,7 +95,7 @@ class Nemesis:
         if kind == "cut":
             self._cut(region, hold_s)
         elif kind == "cut_past_ceiling":
-            self._cut(region, self._ceiling_s + 8)
+            self._cut(region, self._ceiling_s + self._stale_s)
         else:
             link = [region, "--peer", peer]
             one_way = ["--one-way"] if kind == "cut_one_way" else []

@@ -14,3 +14,4 @@ class Plan:
     # For a machine with few CPUs: one flood, one bulk change, and one process at fault at a time.
     gentle: bool = False
     whole_log: bool = True  # also reads back the records of marks and edits, which takes seconds
+    features: bool = False  # also plays the stories of load/cast.py, which need a lab

@@ -22,10 +22,11 @@ ARRIVALS_PER_S = {
 class Load:
     """Starts the load processes, which run until `ends_at` and then finish their stories."""
 
-    def __init__(self, fleet, folder, plan, ends_at, proxy=False):
+    def __init__(self, fleet, folder, plan, ends_at, proxy=False, stories=()):
+        """`stories` are further ones, each with its arguments. The first process plays them."""
         spawn = multiprocessing.get_context("spawn")
         self._ends_at = spawn.Value("d", ends_at, lock=False)
-        shared = (fleet, folder, plan, self._ends_at, proxy)
+        shared = (fleet, folder, plan, self._ends_at, proxy, stories)
         self._processes = [
             spawn.Process(target=_run, args=(number, *shared), daemon=True)
             for number in range(plan.processes)
@@ -43,7 +44,7 @@ class Load:
             raise RuntimeError("a load process failed")
 
 
-def _run(number, fleet, folder, plan, ends_at, proxy):
+def _run(number, fleet, folder, plan, ends_at, proxy, further):
     threading.excepthook = _die
     calls_file = folder / f"calls-{number}.jsonl"
     stage, count = Stage(fleet, calls_file, proxy, number, plan, ends_at), plan.processes
@@ -53,6 +54,8 @@ def _run(number, fleet, folder, plan, ends_at, proxy):
         own_rng = random.Random(rng.getrandbits(64))
         threading.Thread(target=story, args=(stage, own_rng, *arguments)).start()
 
+    for story in further if number == 0 else ():
+        begin(*story)
     for engineer in stage.engineers:
         begin(codes.engineer_day, engineer)
     for story in (revocations.mark_by_name, estate.regroup_a_job, estate.leak_a_key):
