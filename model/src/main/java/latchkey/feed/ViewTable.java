@@ -7,14 +7,16 @@ import latchkey.model.estate.Account;
 import latchkey.model.estate.Device;
 import latchkey.model.estate.FormerKeys;
 import latchkey.model.estate.Lineage;
+import latchkey.model.estate.Lineages;
 import latchkey.model.estate.PackedEstate;
 import latchkey.model.estate.Tenure;
+import latchkey.model.estate.Tenures;
 import latchkey.model.marks.Marks;
 import latchkey.model.names.Retirement;
+import latchkey.model.names.Retirements;
 import latchkey.model.tables.Packing;
 import latchkey.model.tables.Table;
 import latchkey.model.tables.TablePages;
-import latchkey.wire.Codec;
 
 /** One of the tables of a view: where it is, and how it is stored. */
 record ViewTable<K, V>(Name name, Function<View, Table<K, V>> in, Packing<K, V> packing) {
@@ -41,45 +43,23 @@ record ViewTable<K, V>(Name name, Function<View, Table<K, V>> in, Packing<K, V> 
       new ViewTable<>(
           Name.ADDRESSES, it -> PackedEstate.addressesOf(it.estate()), PackedEstate.ADDRESSES);
   static final ViewTable<String, Marks.Standing> STANDINGS =
-      of(
-          Name.STANDINGS,
-          it -> it.marks().standings(),
-          Marks.Standing.class,
-          Marks.Standing::subjectId);
+      new ViewTable<>(Name.STANDINGS, it -> it.marks().standings(), Marks.STANDINGS);
   static final ViewTable<String, Lineage> LINEAGES =
-      of(
-          Name.LINEAGES,
-          it -> it.estate().lineages().byName(),
-          Lineage.class,
-          it -> it.place().name());
+      new ViewTable<>(Name.LINEAGES, it -> it.estate().lineages().byName(), Lineages.BY_NAME);
   static final ViewTable<Prefix, Lineage.Origin> VACATED =
-      of(
-          Name.VACATED,
-          it -> it.estate().lineages().vacated(),
-          Lineage.Origin.class,
-          it -> it.from().place().prefix());
+      new ViewTable<>(Name.VACATED, it -> it.estate().lineages().vacated(), Lineages.VACATED);
   static final ViewTable<String, Lineage> FORMER_LINEAGES =
-      of(Name.FORMER_LINEAGES, it -> it.estate().lineages().former(), Lineage.class, Lineage::id);
+      new ViewTable<>(Name.FORMER_LINEAGES, it -> it.estate().lineages().former(), Lineages.FORMER);
   static final ViewTable<Prefix, FormerKeys.Lost> FORMER_KEYS =
-      of(
-          Name.FORMER_KEYS,
-          it -> it.estate().lineages().keys().byAddress(),
-          FormerKeys.Lost.class,
-          FormerKeys.Lost::address);
+      new ViewTable<>(
+          Name.FORMER_KEYS, it -> it.estate().lineages().keys().byAddress(), FormerKeys.BY_ADDRESS);
   static final ViewTable<String, Retirement> RETIRED_PRINCIPALS =
-      of(
-          Name.RETIRED_PRINCIPALS,
-          it -> it.retirements().principals(),
-          Retirement.class,
-          Retirement::name);
+      new ViewTable<>(
+          Name.RETIRED_PRINCIPALS, it -> it.retirements().principals(), Retirements.BY_NAME);
   static final ViewTable<String, Retirement> RETIRED_DEVICES =
-      of(
-          Name.RETIRED_DEVICES,
-          it -> it.retirements().devices(),
-          Retirement.class,
-          Retirement::name);
+      new ViewTable<>(Name.RETIRED_DEVICES, it -> it.retirements().devices(), Retirements.BY_NAME);
   static final ViewTable<Prefix, Tenure> TENURES =
-      of(Name.TENURES, it -> it.retirements().tenures().byPrefix(), Tenure.class, Tenure::prefix);
+      new ViewTable<>(Name.TENURES, it -> it.retirements().tenures().byPrefix(), Tenures.BY_PREFIX);
 
   /** In the order of their names. */
   static final List<ViewTable<?, ?>> ALL =
@@ -95,11 +75,6 @@ record ViewTable<K, V>(Name name, Function<View, Table<K, V>> in, Packing<K, V> 
           RETIRED_PRINCIPALS,
           RETIRED_DEVICES,
           TENURES);
-
-  private static <K, V> ViewTable<K, V> of(
-      Name name, Function<View, Table<K, V>> in, Class<V> type, Function<V, K> keyOf) {
-    return new ViewTable<>(name, in, new Packing<>(Codec.of(type), keyOf));
-  }
 
   static ViewTable<?, ?> named(Name name) {
     return ALL.stream().filter(it -> it.name == name).findFirst().orElseThrow();

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.model.Prefix;
+import latchkey.model.tables.Packing;
 import latchkey.model.tables.Table;
 import latchkey.wire.Bytes;
 
@@ -16,7 +17,9 @@ import latchkey.wire.Bytes;
  * run a revoked shell's commands if it got no reply that it can read. Immutable.
  */
 public record FormerKeys(Table<Prefix, Lost> byAddress) {
-  public static final FormerKeys NONE = new FormerKeys(Table.empty());
+  public static final Packing<Prefix, Lost> BY_ADDRESS = Packing.flat(Lost.class, Lost::address);
+
+  public static final FormerKeys NONE = new FormerKeys(Table.flat(BY_ADDRESS));
 
   private static final int MAX_OF_AN_ADDRESS = 8;
 

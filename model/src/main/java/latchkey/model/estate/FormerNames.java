@@ -124,15 +124,10 @@ public record FormerNames(Marks marks) {
   }
 
   private Stream<Note> notes(Predicate<Marks.Standing> wanted) {
-    return marks
-        .standings()
-        .values()
-        .filter(wanted)
-        .filter(FormerNames::isANote)
-        .map(FormerNames::noteIn);
+    return marks.standings(Marks.Sort.FORMER_NAME).filter(wanted).map(FormerNames::noteIn);
   }
 
-  private static boolean isANote(Marks.Standing standing) {
+  public static boolean isANote(Marks.Standing standing) {
     return standing.subjectId().startsWith(LEFT);
   }
 

@@ -14,9 +14,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.model.Prefix;
 import latchkey.model.platforms.Line;
+import latchkey.model.tables.Packing;
 import latchkey.model.tables.Table;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +35,28 @@ public record Lineages(
     Table<Prefix, Lineage.Origin> vacated,
     Table<String, Lineage> former,
     FormerKeys keys) {
+  private static final int INHERITS = 1;
+  private static final int TAKES_DISCONNECTS = 2;
+
+  public static final Packing<String, Lineage> BY_NAME =
+      Packing.flat(
+          Lineage.class,
+          it -> it.place().name(),
+          it ->
+              (it.origins().isEmpty() ? 0 : INHERITS)
+                  | (it.removed().isEmpty() ? 0 : TAKES_DISCONNECTS));
+
+  /** The trait is the length of the prefix. */
+  public static final Packing<Prefix, Lineage.Origin> VACATED =
+      Packing.flat(
+          Lineage.Origin.class,
+          it -> it.from().place().prefix(),
+          it -> it.from().place().prefix().length());
+
+  public static final Packing<String, Lineage> FORMER = Packing.flat(Lineage.class, Lineage::id);
+
   public static final Lineages NONE =
-      new Lineages(Table.empty(), Table.empty(), Table.empty(), FormerKeys.NONE);
+      new Lineages(Table.flat(BY_NAME), Table.flat(VACATED), Table.flat(FORMER), FormerKeys.NONE);
 
   public static Lineages of(
       Collection<Lineage> lineages,
@@ -126,8 +148,7 @@ public record Lineages(
     if (devices.isEmpty()) {
       return Set.of();
     }
-    return byName
-        .values()
+    return heirs()
         .filter(heir -> inheritsFrom(heir, devices, ever.test(heir.place().name())))
         .map(heir -> heir.place().name())
         .collect(toCollection(TreeSet::new));
@@ -136,8 +157,7 @@ public record Lineages(
   /** By each device's name, the other records that have taken a box from it since this index. */
   public Map<String, Set<String>> heirsSince(long index) {
     var heirs = new HashMap<String, Set<String>>();
-    byName
-        .values()
+    heirs()
         .forEach(
             heir ->
                 placesLeftSince(heir, index)
@@ -149,6 +169,22 @@ public record Lineages(
                                 .computeIfAbsent(name, _ -> new TreeSet<>())
                                 .add(heir.place().name())));
     return heirs;
+  }
+
+  /** The removed records that Disconnect-Requests are still sent for. */
+  Stream<Device> removedRecipients() {
+    return byName
+        .valuesWhere(it -> (it & TAKES_DISCONNECTS) != 0)
+        .flatMap(it -> it.removed().stream());
+  }
+
+  /** That of each vacated prefix. */
+  IntStream vacatedLengths() {
+    return vacated.traits();
+  }
+
+  private Stream<Lineage> heirs() {
+    return byName.valuesWhere(it -> (it & INHERITS) != 0);
   }
 
   private boolean inheritsFrom(Lineage heir, Map<String, Long> devices, boolean ever) {
@@ -204,7 +240,7 @@ public record Lineages(
 
   /** The records that have had two prefixes, of which either was a network. */
   public Stream<String> renumberedNetworks() {
-    return byName.values().filter(this::isARenumberedNetwork).map(it -> it.place().name());
+    return heirs().filter(this::isARenumberedNetwork).map(it -> it.place().name());
   }
 
   private boolean isARenumberedNetwork(Lineage heir) {

@@ -82,7 +82,7 @@ public record Resealing(List<Edit> edits, int unchanged) {
   /** Those of removed records and former addresses. Nobody could mend one that does not open. */
   private static Stream<Secrets> kept(Lineages lineages, Keyring keyring) {
     return Stream.concat(
-            lineages.byName().values().flatMap(it -> it.removed().stream()).map(Secrets::of),
+            lineages.removedRecipients().map(Secrets::of),
             lineages
                 .keys()
                 .byAddress()

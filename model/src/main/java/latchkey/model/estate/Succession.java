@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import latchkey.model.Prefix;
 import latchkey.model.estate.Lineage.Origin;
 import latchkey.model.tables.Table;
@@ -116,8 +115,8 @@ public final class Succession {
     if (edits <= FEW_EDITS) {
       vacatedLengths.set(0, Prefix.MAX_LENGTH + 1);
     } else {
-      Stream.concat(before.lineages().vacated().values(), justVacated.stream())
-          .forEach(origin -> vacatedLengths.set(origin.from().place().prefix().length()));
+      before.lineages().vacatedLengths().forEach(vacatedLengths::set);
+      justVacated.forEach(origin -> vacatedLengths.set(origin.from().place().prefix().length()));
     }
   }
 

@@ -25,11 +25,7 @@ final class SuccessionSieve {
       return true;
     }
     if (asked == Succession.FEW_EDITS + 1) {
-      before
-          .lineages()
-          .vacated()
-          .values()
-          .forEach(left -> vacatedLengths.set(left.from().place().prefix().length()));
+      before.lineages().vacatedLengths().forEach(vacatedLengths::set);
     }
     Device old = before.devices().get(device.name());
     if (old != null) {

@@ -1,5 +1,6 @@
 package latchkey.model.estate;
 
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Optional;
@@ -8,11 +9,19 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.model.Prefix;
 import latchkey.model.platforms.Line;
+import latchkey.model.tables.Packing;
 import latchkey.model.tables.Table;
 
 /** The {@link Tenure} of each address that has changed hands. Immutable. */
 public final class Tenures {
-  public static final Tenures NONE = new Tenures(Table.empty(), new int[0], false);
+  /** The trait is the hash code of the name that left the address. */
+  public static final Packing<Prefix, Tenure> BY_PREFIX =
+      Packing.flat(
+          Tenure.class,
+          Tenure::prefix,
+          it -> it.leftBy().map(left -> left.names().name().hashCode()).orElse(0));
+
+  public static final Tenures NONE = new Tenures(Table.flat(BY_PREFIX), new int[0], false);
 
   private final Table<Prefix, Tenure> byPrefix;
 
@@ -97,9 +106,10 @@ public final class Tenures {
     if (devices.isEmpty()) {
       return this;
     }
+    int[] hashes = devices.stream().mapToInt(String::hashCode).sorted().toArray();
     return with(
         byPrefix
-            .values()
+            .valuesWhere(left -> Arrays.binarySearch(hashes, left) >= 0)
             .filter(it -> it.wasLeftBy(devices::contains))
             .map(it -> it.retired(index))
             .toList());

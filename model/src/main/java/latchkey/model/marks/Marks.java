@@ -8,6 +8,7 @@ import latchkey.model.Refusal;
 import latchkey.model.credentials.SignIn;
 import latchkey.model.estate.FormerNames;
 import latchkey.model.estate.Principal;
+import latchkey.model.tables.Packing;
 import latchkey.model.tables.Table;
 import latchkey.wire.Feature;
 import latchkey.wire.Level;
@@ -21,7 +22,24 @@ import org.jspecify.annotations.Nullable;
  * @param standings by subject id, for principals, devices and keys
  */
 public record Marks(long horizon, Table<String, Standing> standings, Fingerprints credentials) {
-  public static final Marks NONE = new Marks(0, Table.empty(), Fingerprints.EMPTY);
+  public static final Packing<String, Standing> STANDINGS =
+      Packing.flat(Standing.class, Standing::subjectId, it -> it.sort().trait);
+
+  public static final Marks NONE = new Marks(0, Table.flat(STANDINGS), Fingerprints.EMPTY);
+
+  /** What a walk through the standings looks for. */
+  public enum Sort {
+    LOCKED(0),
+    REVOKED_KEY(1),
+    FORMER_NAME(2),
+    OTHER(3);
+
+    private final int trait;
+
+    Sort(int trait) {
+      this.trait = trait;
+    }
+  }
 
   /**
    * What the marks on a principal, device or key add up to.
@@ -45,6 +63,15 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
           ? Stream.empty()
           : Stream.concat(
               olderLocks.stream(), Stream.of(new Lock(Subject.ofId(subjectId), lockedAt)));
+    }
+
+    private Sort sort() {
+      if (lockedAt != 0) {
+        return Sort.LOCKED;
+      }
+      return revokedAt == FOR_GOOD
+          ? Sort.REVOKED_KEY
+          : FormerNames.isANote(this) ? Sort.FORMER_NAME : Sort.OTHER;
     }
 
     private Standing locked(long index, int level) {
@@ -101,11 +128,14 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
     return standing == null ? List.of() : standing.olderLocks();
   }
 
+  /** In no order. */
+  public Stream<Standing> standings(Sort sort) {
+    return standings.valuesWhere(it -> it == sort.trait);
+  }
+
   /** The newest lock of each locked subject, in no order. */
   public Stream<Lock> locks() {
-    return standings
-        .values()
-        .filter(standing -> standing.lockedAt() != 0)
+    return standings(Sort.LOCKED)
         .map(standing -> new Lock(Subject.ofId(standing.subjectId()), standing.lockedAt()));
   }
 
@@ -388,9 +418,8 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
       return this;
     }
     var table = standings.edit();
-    standings
-        .values()
-        .filter(standing -> standing.lockedAt() == 0 && standing.revokedAt() <= later)
+    Stream.concat(standings(Sort.FORMER_NAME), standings(Sort.OTHER))
+        .filter(standing -> standing.revokedAt() <= later)
         .filter(standing -> !formerNames().isUnderALock(standing))
         .forEach(standing -> table.remove(standing.subjectId()));
     return new Marks(later, table.done(), credentials.after(later));

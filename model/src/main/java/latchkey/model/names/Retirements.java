@@ -19,6 +19,7 @@ import latchkey.model.estate.Lineages;
 import latchkey.model.estate.Tenure;
 import latchkey.model.estate.Tenures;
 import latchkey.model.marks.Subject;
+import latchkey.model.tables.Packing;
 import latchkey.model.tables.Table;
 
 /**
@@ -36,8 +37,12 @@ public record Retirements(
     Table<String, Retirement> devices,
     Tenures tenures,
     Salt salt) {
+  public static final Packing<String, Retirement> BY_NAME =
+      Packing.flat(Retirement.class, Retirement::name);
+
   public static final Retirements NONE =
-      new Retirements(0, Retirement.NONE, Table.empty(), Table.empty(), Tenures.NONE, Salt.NONE);
+      new Retirements(
+          0, Retirement.NONE, Table.flat(BY_NAME), Table.flat(BY_NAME), Tenures.NONE, Salt.NONE);
 
   public static Retirements of(
       long begunAt,

@@ -1,5 +1,7 @@
 package latchkey.model.tables;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.Arrays;
@@ -7,6 +9,8 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +26,9 @@ final class PackedMap<K, V> extends AbstractMap<K, V> {
   /** Made at the first use of any value. Two threads may each make one, which costs only time. */
   private volatile @Nullable AtomicReferenceArray<@Nullable V> decoded;
 
+  /** Those of a flat table's values, from their first use. */
+  private volatile int @Nullable [] traits;
+
   PackedMap(Deferred<Packed> packed, Packing<K, V> packing, int level) {
     this.packed = packed;
     this.packing = packing;
@@ -32,11 +39,14 @@ final class PackedMap<K, V> extends AbstractMap<K, V> {
     return packed.get();
   }
 
-  /** Values that the patch leaves alone stay the same objects. */
+  /**
+   * Values that the patch leaves alone stay the same objects. A flat table forgets them instead, so
+   * that what was once looked up does not pile up as it grows.
+   */
   PackedMap<K, V> with(BucketPatch patch) {
     var next = new PackedMap<>(packed.map(old -> old.with(patch)), packing, level);
     var known = decoded;
-    if (known != null) {
+    if (known != null && !packing.isFlat()) {
       Packed old = packed();
       for (int at = 0; at < old.size(); at++) {
         V value = known.get(at);
@@ -76,6 +86,21 @@ final class PackedMap<K, V> extends AbstractMap<K, V> {
         .mapToObj(this::entryAt);
   }
 
+  Stream<V> valuesWhere(IntPredicate trait) {
+    int[] all = traits();
+    return IntStream.range(0, all.length).filter(at -> trait.test(all[at])).mapToObj(this::valueAt);
+  }
+
+  int[] traits() {
+    int[] known = traits;
+    if (known == null) {
+      ToIntFunction<V> traitOf = requireNonNull(packing.traitOf());
+      known = IntStream.range(0, size()).map(at -> traitOf.applyAsInt(decode(at))).toArray();
+      traits = known;
+    }
+    return known;
+  }
+
   @Override
   public Set<Map.Entry<K, V>> entrySet() {
     return new AbstractSet<>() {
@@ -92,7 +117,7 @@ final class PackedMap<K, V> extends AbstractMap<K, V> {
   }
 
   private Map.Entry<K, V> entryAt(int at) {
-    V value = valueAt(at);
+    V value = packing.isFlat() ? decode(at) : valueAt(at);
     return Map.entry(packing.keyOf().apply(value), value);
   }
 
@@ -102,9 +127,13 @@ final class PackedMap<K, V> extends AbstractMap<K, V> {
     if (known != null) {
       return known;
     }
-    V fresh = packing.codec().decode(packed().entryAt(at), level);
+    V fresh = decode(at);
     known = values.compareAndExchange(at, null, fresh);
     return known != null ? known : fresh;
+  }
+
+  private V decode(int at) {
+    return packing.codec().decode(packed().entryAt(at), level);
   }
 
   private AtomicReferenceArray<@Nullable V> decoded() {

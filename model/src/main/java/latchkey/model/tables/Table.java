@@ -6,13 +6,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import latchkey.wire.Level;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable map, of which an edited copy costs only the buckets that the edit touches. A bucket
- * holds objects after an edit, and bytes after a patch; see {@link TablePages}.
+ * holds objects after an edit, and bytes after a patch; see {@link TablePages}. A {@link
+ * Packing#flat} table always holds bytes.
  *
  * <p>A key's hash code must be the same in every process, so that equal tables have equal buckets.
  * Images store those buckets and hash codes; see {@link Packed}.
@@ -26,20 +30,30 @@ public final class Table<K, V> {
 
   private final Map<K, V>[] buckets;
 
-  private Table(Map<K, V>[] buckets) {
+  /** Null unless the table is flat. */
+  private final @Nullable TablePages<K, V> pages;
+
+  private Table(Map<K, V>[] buckets, @Nullable TablePages<K, V> pages) {
     this.buckets = buckets;
+    this.pages = pages;
   }
 
   @SuppressWarnings({"unchecked", "rawtypes"})
   private static Table<?, ?> withNothing() {
     var buckets = new Map[BUCKETS];
     Arrays.fill(buckets, Map.of());
-    return new Table<>(buckets);
+    return new Table<>(buckets, null);
   }
 
   @SuppressWarnings("unchecked")
   public static <K, V> Table<K, V> empty() {
     return (Table<K, V>) EMPTY;
+  }
+
+  /** One whose copies are all {@link Packing#flat}. */
+  public static <K, V> Table<K, V> flat(Packing<K, V> packing) {
+    assert packing.isFlat();
+    return new Table<>(Table.<K, V>empty().buckets, new TablePages<>(packing, Level.NEWEST));
   }
 
   public @Nullable V get(K key) {
@@ -57,6 +71,21 @@ public final class Table<K, V> {
 
   public Stream<V> values() {
     return Stream.of(buckets).flatMap(bucket -> bucket.values().stream());
+  }
+
+  /** Those values of a flat table that have such a trait. The others are seldom decoded. */
+  public Stream<V> valuesWhere(IntPredicate trait) {
+    return packedBuckets().flatMap(bucket -> bucket.valuesWhere(trait));
+  }
+
+  /** That of each value of a flat table. */
+  public IntStream traits() {
+    return packedBuckets().flatMapToInt(bucket -> IntStream.of(bucket.traits()));
+  }
+
+  private Stream<PackedMap<K, V>> packedBuckets() {
+    assert pages != null;
+    return Stream.of(buckets).filter(it -> !it.isEmpty()).map(it -> (PackedMap<K, V>) it);
   }
 
   /** Every value, in groups that are the same for equal tables. Nobody may change them. */
@@ -113,20 +142,38 @@ public final class Table<K, V> {
     /** The table's own array, and then its own buckets, until an edit needs a copy. */
     private Map<K, V>[] edited = buckets;
 
+    /** A flat table's edits, by bucket, until {@link #done} packs them. Empty means removed. */
+    private final Map<Integer, Map<K, Optional<V>>> unpacked =
+        pages == null ? Map.of() : new HashMap<>();
+
     public @Nullable V get(K key) {
-      return edited[bucketOf(key)].get(key);
+      int bucket = bucketOf(key);
+      Map<K, Optional<V>> edits = unpacked.isEmpty() ? null : unpacked.get(bucket);
+      return edits != null && edits.containsKey(key)
+          ? edits.get(key).orElse(null)
+          : edited[bucket].get(key);
     }
 
     public @Nullable V put(K key, V value) {
-      return own(key).put(key, value);
+      return pages == null ? own(key).put(key, value) : note(key, Optional.of(value));
     }
 
     public @Nullable V remove(K key) {
-      return own(key).remove(key);
+      return pages == null ? own(key).remove(key) : note(key, Optional.empty());
     }
 
     public Table<K, V> done() {
-      return edited == buckets ? Table.this : new Table<>(edited.clone());
+      if (pages != null) {
+        unpacked.forEach((bucket, edits) -> replace(bucket, pages.edited(edited[bucket], edits)));
+        unpacked.clear();
+      }
+      return edited == buckets ? Table.this : new Table<>(edited.clone(), pages);
+    }
+
+    private @Nullable V note(K key, Optional<V> value) {
+      V old = get(key);
+      unpacked.computeIfAbsent(bucketOf(key), _ -> new HashMap<>()).put(key, value);
+      return old;
     }
 
     Map<K, V> bucket(int number) {

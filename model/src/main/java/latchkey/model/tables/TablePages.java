@@ -3,12 +3,15 @@ package latchkey.model.tables;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import latchkey.model.Prefix;
 
@@ -81,6 +84,33 @@ public record TablePages<K, V>(Packing<K, V> packing, int level) {
     }
   }
 
+  /** A flat table's bucket after these edits. Only entries with their hash codes are decoded. */
+  Map<K, V> edited(Map<K, V> bucket, Map<K, Optional<V>> edits) {
+    PackedMap<K, V> old = packedMap(bucket);
+    int[] hashes = edits.keySet().stream().mapToInt(Object::hashCode).sorted().distinct().toArray();
+    long[] lengths = old.packed().prefixLengths();
+    // Only all of its keys can say which lengths are left after a removal.
+    boolean whole = lengths.length > 0 && edits.containsValue(Optional.<V>empty());
+    var near = new HashMap<K, V>(whole ? old : Map.of());
+    for (int hash : hashes) {
+      old.entriesWith(hash).forEach(it -> near.put(it.getKey(), it.getValue()));
+    }
+    edits.forEach((key, value) -> near.compute(key, (_, _) -> value.orElse(null)));
+    if (whole) {
+      return packedMap(near);
+    }
+    Packed put = encode(near, _ -> true);
+    if (lengths.length > 0 && !Arrays.equals(lengths, put.prefixLengths())) {
+      lengths =
+          LongStream.concat(LongStream.of(lengths), LongStream.of(put.prefixLengths()))
+              .sorted()
+              .distinct()
+              .toArray();
+      put = new Packed(put.index(), put.entries(), lengths);
+    }
+    return old.with(replacing(Table.bucketOfHash(hashes[0]), hashes, put));
+  }
+
   private static Packed find(List<BucketPatch> page, int bucket) {
     for (BucketPatch patch : page) {
       if (patch.bucket() == bucket) {
@@ -111,6 +141,10 @@ public record TablePages<K, V>(Packing<K, V> packing, int level) {
         now instanceof PackedMap<K, V> map && map.level == level
             ? map.packed().only(hashes)
             : encode(now, hash -> Arrays.binarySearch(hashes, hash) >= 0);
+    return replacing(bucket, hashes, put);
+  }
+
+  private static BucketPatch replacing(int bucket, int[] hashes, Packed put) {
     long[] removed = IntStream.of(hashes).filter(it -> !put.has(it)).asLongStream().toArray();
     return new BucketPatch(bucket, put, removed);
   }

@@ -10,7 +10,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.model.Prefix;
 import latchkey.wire.Codec;
+import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PackedTest {
   /** The first three have one hash code. */
@@ -102,11 +105,13 @@ class PackedTest {
   }
 
   /** Each key has the hash code of 15 others. */
-  @Test
-  void patchesKeepACopyEqualToATableThatIsEdited() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void patchesKeepACopyEqualToATableThatIsEdited(boolean flat) {
     var random = new Random(3);
     var wanted = new HashMap<String, Item>();
-    Table<String, Item> edited = Table.empty();
+    Table<String, Item> edited =
+        flat ? Table.flat(Packing.flat(Item.class, Item::key)) : Table.empty();
     Table<String, Item> copy = Table.empty();
     Table<String, Item> copyOfTheCopy = Table.empty();
     for (int round = 0; round < 200; round++) {
@@ -133,6 +138,51 @@ class PackedTest {
       assertThat(copy.values()).containsExactlyInAnyOrderElementsOf(wanted.values());
     }
     assertThat(pack(copyOfTheCopy, 5)).usingRecursiveComparison().isEqualTo(pack(edited, 5));
+  }
+
+  @Test
+  void aFlatTableDecodesOnlyWhatAnEditOrAChoiceNeeds() {
+    var filling = Table.flat(Packing.flat(Item.class, Item::key, Item::version)).edit();
+    KEYS.forEach(key -> filling.put(key, new Item(key, key.equals("key-7") ? 1 : 0)));
+    Table<String, Item> table = filling.done();
+    assertThat(table.traits().sum()).isOne();
+    CODED.clear();
+
+    assertThat(table.valuesWhere(version -> version == 1)).map(Item::key).containsExactly("key-7");
+    var editor = table.edit();
+    editor.remove("AaAa");
+
+    assertThat(editor.done().size()).isEqualTo(KEYS.size() - 1);
+    assertThat(CODED).containsOnly("key-7", "AaAa", "BBBB", "AaBB");
+  }
+
+  @Test
+  void aFlatTableOfPrefixesPacksAsAnyOther() {
+    Packing<Prefix, Prefix> packing = Packing.flat(Prefix.class, it -> it);
+    var pages = new TablePages<>(packing, Level.NEWEST);
+    var random = new Random(5);
+    Table<Prefix, Prefix> flat = Table.flat(packing);
+    Table<Prefix, Prefix> plain = Table.empty();
+    for (int round = 0; round < 8; round++) {
+      var editors = List.of(flat.edit(), plain.edit());
+      for (int edits = 0; edits < 1500; edits++) {
+        Prefix key =
+            Prefix.parse(
+                "10.%d.%d.0/%d".formatted(random.nextInt(8), random.nextInt(99), 24 + round % 4));
+        boolean puts = round < 4 || random.nextBoolean();
+        editors.forEach(
+            it -> {
+              var _ = puts ? it.put(key, key) : it.remove(key);
+            });
+      }
+      flat = editors.getFirst().done();
+      plain = editors.getLast().done();
+    }
+
+    assertThat(pages.between(Table.empty(), flat).stream().map(it -> it.patch().get()).toList())
+        .usingRecursiveComparison()
+        .isEqualTo(
+            pages.between(Table.empty(), plain).stream().map(it -> it.patch().get()).toList());
   }
 
   @Test
