@@ -145,6 +145,7 @@ final class LeaderSearch {
   /** A relayed route costs the follower work, so the direct one is tried now and then. */
   void tryToGoDirect() {
     if (route != null && route.relayed() && loop.monotonicMs() - searchedAtMs >= DIRECT_AGAIN_MS) {
+      ask(route); // A busy client hears both late, so the two are timed together.
       askAll();
     }
   }
@@ -257,10 +258,13 @@ final class LeaderSearch {
   }
 
   private boolean lagsBehindRelay(long leadersTerm, long directMs) {
-    return route != null
-        && route.relayed()
-        && leadersTerm == term
-        && directMs > relayedMs + RELAY_AFTER_MS;
+    if (route == null || !route.relayed() || leadersTerm != term) {
+      return false;
+    }
+    Question relayed = open.get(route);
+    long relaysMs =
+        relayed == null ? relayedMs : Math.max(relayedMs, loop.monotonicMs() - relayed.askedAtMs);
+    return directMs > relaysMs + RELAY_AFTER_MS;
   }
 
   private void follow(Route next, long nextTerm) {

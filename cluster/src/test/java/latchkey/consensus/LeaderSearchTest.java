@@ -64,6 +64,71 @@ class LeaderSearchTest implements LeaderSearch.Client {
     assertThat(foundAtMs).hasSize(2).endsWith(electedAtMs);
   }
 
+  @Test
+  void aClientThatHearsEverythingLateLeavesARelayOnceTheLinkHasHealed() {
+    Cut cut = onARelay();
+
+    cut.directMs = 300;
+    cut.relayedMs = 310;
+    scheduler.runFor(2000);
+
+    assertThat(cut.itsSearch.route()).isEqualTo(new Route("leader", false));
+  }
+
+  @Test
+  void itKeepsToARelayThatIsQuicker() {
+    Cut cut = onARelay();
+
+    cut.directMs = 300;
+    scheduler.runFor(5000);
+
+    assertThat(cut.itsSearch.route()).isEqualTo(new Route("follower", true));
+  }
+
+  private Cut onARelay() {
+    var cut = new Cut();
+    loop.every(LeaderSearch.PERIOD_MS, cut::look);
+    scheduler.runFor(500);
+    assertThat(cut.itsSearch.route()).isEqualTo(new Route("follower", true));
+    return cut;
+  }
+
+  /** A client that at first cannot reach the leader. */
+  private final class Cut implements LeaderSearch.Client {
+    static final long TIMEOUT_MS = 1000;
+
+    final LeaderSearch itsSearch = new LeaderSearch(loop, List.of("leader", "follower"), this);
+    long directMs = TIMEOUT_MS;
+    long relayedMs = 2;
+
+    void look() {
+      if (itsSearch.route() == null) {
+        itsSearch.search();
+      } else {
+        itsSearch.tryToGoDirect();
+      }
+    }
+
+    @Override
+    public CompletableFuture<MemberStatus> describe(Route route) {
+      if (route.member().equals("follower")) {
+        return loop.after(relayedMs).thenApply(_ -> route.relayed() ? LEADER : FOLLOWER);
+      }
+      return directMs < TIMEOUT_MS
+          ? loop.after(directMs).thenApply(_ -> LEADER)
+          : loop.after(TIMEOUT_MS)
+              .thenCompose(_ -> CompletableFuture.failedFuture(new NotLeaderException()));
+    }
+
+    @Override
+    public CompletableFuture<MemberStatus> awaitLead(Route route) {
+      return new CompletableFuture<>();
+    }
+
+    @Override
+    public void found(Route route, boolean lastIsSound) {}
+  }
+
   private int questionsInThreeSeconds(long answeredInMs) {
     answerMs = answeredInMs;
     questions = 0;
