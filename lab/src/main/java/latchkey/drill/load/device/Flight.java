@@ -1,12 +1,12 @@
 package latchkey.drill.load.device;
 
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import latchkey.drill.history.Answer;
 import latchkey.model.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /** One exchange from its first byte to its end, which comes exactly once. */
 final class Flight {
@@ -18,15 +18,18 @@ final class Flight {
   /** Whether the device must reply to what the server says next. */
   boolean awaitsPrompt;
 
-  private final Set<Flight> inFlight;
-  private final BiConsumer<Answer, String> then;
+  /** Null once it has ended. */
+  private @Nullable BiConsumer<Answer, String> then;
+
   private Runnable hangUp = () -> {};
 
-  Flight(Set<Flight> inFlight, long deadlineUs, BiConsumer<Answer, String> then) {
-    this.inFlight = inFlight;
+  Flight(long deadlineUs, BiConsumer<Answer, String> then) {
     this.deadlineUs = deadlineUs;
     this.then = then;
-    inFlight.add(this);
+  }
+
+  boolean hasEnded() {
+    return then == null;
   }
 
   /** Sets what frees the exchange's socket, or its place on one. */
@@ -35,8 +38,10 @@ final class Flight {
   }
 
   void end(Answer answer, String message) {
-    if (inFlight.remove(this)) {
-      then.accept(answer, message.isEmpty() ? "" : CODES.getOrDefault(message, message));
+    BiConsumer<Answer, String> listener = then;
+    if (listener != null) {
+      then = null;
+      listener.accept(answer, message.isEmpty() ? "" : CODES.getOrDefault(message, message));
       hangUp.run();
     }
   }

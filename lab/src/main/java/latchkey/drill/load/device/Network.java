@@ -4,9 +4,8 @@ import static latchkey.drill.history.Clock.MILLISECOND;
 
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import latchkey.drill.history.Answer;
 import latchkey.drill.load.net.Socket;
@@ -26,7 +25,9 @@ final class Network {
   private final Stage stage;
   private final List<InetSocketAddress> tacacs;
   private final List<InetSocketAddress> radius;
-  private final Set<Flight> inFlight = new HashSet<>();
+
+  /** With those that have ended since the last sweep. */
+  private final List<Flight> flights = new ArrayList<>();
 
   Network(Stage stage, boolean proxied) {
     this.stage = stage;
@@ -39,7 +40,8 @@ final class Network {
   }
 
   Flight flight(long deadlineUs, BiConsumer<Answer, String> then) {
-    return new Flight(inFlight, deadlineUs, then);
+    flights.add(new Flight(deadlineUs, then));
+    return flights.getLast();
   }
 
   Socket connect(Sockets.Type transport, Device device, int server, Socket.Listener listener) {
@@ -50,7 +52,8 @@ final class Network {
 
   private void sweep() {
     long nowUs = stage.nowUs();
-    inFlight.stream()
+    flights.removeIf(Flight::hasEnded);
+    flights.stream()
         .filter(flight -> flight.deadlineUs <= nowUs)
         .toList()
         .forEach(flight -> flight.end(Answer.TIMEOUT, ""));
