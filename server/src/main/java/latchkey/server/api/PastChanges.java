@@ -85,7 +85,15 @@ final class PastChanges {
             _ ->
                 isWhole() || periods.size() == 1
                     ? completedFuture(found())
-                    : new PastChanges(log, index).find(nowMs, periods.subList(1, periods.size())));
+                    : again().find(nowMs, periods.subList(1, periods.size())));
+  }
+
+  /** A member that did not answer is not waited for a second time. */
+  private PastChanges again() {
+    var next = new PastChanges(log, index);
+    next.silent.addAll(silent);
+    next.unanswered.addAll(unanswered);
+    return next;
   }
 
   private CompletableFuture<Void> readEdits(JsonNode wanted, Place since) {
