@@ -8,6 +8,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import latchkey.api.Replay;
 import latchkey.audit.ClusterSearch;
+import latchkey.linux.Priority;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.estate.Estate;
@@ -17,7 +18,7 @@ import latchkey.server.api.http.Call;
 import latchkey.server.api.replay.Trial;
 import latchkey.wire.Feature;
 
-/** Runs the replays of dry runs, a few at a time and on at most half of the CPUs. */
+/** Runs the replays of dry runs, a few at a time and on the CPU that requests leave. */
 final class Trials implements AutoCloseable {
   private static final int MOST_AT_ONCE = 4;
 
@@ -26,8 +27,8 @@ final class Trials implements AutoCloseable {
   private final Semaphore turns = new Semaphore(MOST_AT_ONCE);
   private final ExecutorService threads =
       Executors.newFixedThreadPool(
-          Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
-          new DefaultThreadFactory("api-replay", true));
+          Runtime.getRuntime().availableProcessors(),
+          Priority.lowered(new DefaultThreadFactory("api-replay", true)));
 
   Trials(Broker broker, ClusterSearch audit) {
     this.broker = broker;

@@ -81,13 +81,18 @@ public final class Trial {
     var lastCase = new Case[tally.commands().size()];
     @Nullable Change[] lastChange = new Change[lastCase.length];
     long judged = 0;
+    long lastKinds = -1;
+    Case held = GONE;
     for (int group = 0; group < tally.size(); group++) {
       String user = tally.users().get(tally.user(group));
       String device = tally.devices().get(tally.device(group));
       long kinds =
           (long) userKinds[tally.user(group)] * Integer.MAX_VALUE
               + deviceKinds[tally.device(group)];
-      Case held = byKinds.computeIfAbsent(kinds, _ -> caseOf(user, device));
+      if (kinds != lastKinds) {
+        lastKinds = kinds;
+        held = byKinds.computeIfAbsent(kinds, _ -> caseOf(user, device));
+      }
       Rights was = held.before();
       Rights is = held.after();
       if (was != null && is != null && was.privilege() != is.privilege()) {
