@@ -77,7 +77,7 @@ record IseCommandSet(Place place, String name, boolean permitsTheRest, List<Line
 
   private static Regex rest(Line line, Effect effect, Translation out) {
     var words = new ArrayList<>(List.of(BETWEEN_WORDS.split(line.arguments().strip())));
-    while (!words.isEmpty() && List.of("", "*", ".*").contains(words.getLast())) {
+    while (!words.isEmpty() && mayBeMissing(words.getLast(), effect)) {
       words.removeLast();
     }
     boolean ends = !words.isEmpty() && words.getLast().equals("<cr>");
@@ -98,6 +98,13 @@ record IseCommandSet(Place place, String name, boolean permitsTheRest, List<Line
     }
     parts.add(ends ? Regex.EMPTY : RuleList.anyArguments());
     return sequence(parts);
+  }
+
+  /** An expression that matches nothing at all may also match a command that lacks its word. */
+  private static boolean mayBeMissing(String word, Effect effect) {
+    return List.of("", "*", ".*").contains(word)
+        || (effect != Effect.PERMIT
+            && Rewriting.whole(RegexReader.read(word, RegexReader.Dialect.COMMON)).isOptional());
   }
 
   private static Regex withinAWord(Regex leaf) {

@@ -16,11 +16,14 @@ import latchkey.cli.imports.IseCommandSet.Line;
  * command set and each profile becomes a role, so that a user can hold several as in ISE.
  */
 public final class IseImport {
-  private static final String GRANT = "(?:PERMIT|DENY[_ ]ALWAYS|DENY)";
+  private static final String GRANT = "(?:PERMIT|DENY[_ -]?ALWAYS|DENY)";
   private static final Pattern BETWEEN_LINES =
       Pattern.compile("(?i)[;|,#\\n]\\s*(?=" + GRANT + "[: ])");
   private static final Pattern LINE =
       Pattern.compile("(?i)(" + GRANT + ")(?::([^:]+)(?::(.*?))?| (\\S+)(?: (.*?))?);?");
+
+  /** Another separator would make the next line, which may be a deny, part of the arguments. */
+  private static final Pattern A_FURTHER_LINE = Pattern.compile("(?i).+" + GRANT + "\\s*:.*");
 
   private static final String EVERY_RECORDS =
       "id|name|description|link|label|dependson|provider|lifecycle";
@@ -86,7 +89,7 @@ public final class IseImport {
     for (String text :
         BETWEEN_LINES.splitAsStream(row.cell(column)).filter(it -> !it.isBlank()).toList()) {
       Matcher line = LINE.matcher(text.strip());
-      if (!line.matches()) {
+      if (!line.matches() || A_FURTHER_LINE.matcher(text.strip()).matches()) {
         throw row.place().fault("Expected commands such as PERMIT:show:version;DENY:reload:");
       }
       int command = line.group(2) == null ? 4 : 2;

@@ -97,6 +97,29 @@ class IseImportTest {
   }
 
   @Test
+  void aDenyWhoseLastArgumentsMayBeEmptyHoldsWithoutThem() {
+    String table = "Name,Commands\nS,DENY:clear:counters [a-z]* ^.?$;PERMIT:clear:\n";
+
+    Rights set =
+        rightsOf(
+            Imported.applied(translated(new Source("f", table))).policy().roles().get("old-s"));
+
+    assertThat(List.of("clear counters", "clear counters all")).noneMatch(set::permits);
+    assertThat(set.permits("clear line 3")).isTrue();
+  }
+
+  @Test
+  void noSpellingOrSeparatorHidesADenyInTheLineBefore() {
+    String header = "Name,Permit Unmatched,Commands\nS,true,";
+    Translation spelt = translated(new Source("f", header + "Permit:show:;DenyAlways:reload:"));
+
+    assertThat(rightsOf(Imported.applied(spelt).policy().roles().get("old-s")).permits("reload"))
+        .isFalse();
+    assertThatThrownBy(() -> translated(new Source("f", header + "PERMIT:show:run&DENY:reload:")))
+        .hasMessageStartingWith("f:2: Expected commands");
+  }
+
+  @Test
   void terraformAndATableSayWhatTheApiDoes() {
     List<RoleSpec> roles = translated(Imported.resource("sets.json")).roles();
     String table =
