@@ -6,23 +6,28 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import latchkey.api.ChangesRequest;
+import latchkey.api.EmergencyCalls.ChallengeReply;
+import latchkey.api.EmergencyCalls.ChallengeRequest;
+import latchkey.api.EmergencyCalls.ExtensionReply;
 import latchkey.api.EmergencyCalls.ExtensionRequest;
 import latchkey.api.EmergencyCalls.SignatureRequest;
 import latchkey.api.Outcome;
+import latchkey.api.SignInReply;
 import latchkey.api.SignInRequest;
+import latchkey.api.StatusReply;
 import latchkey.api.TokenReply;
+import latchkey.api.TokenRequest;
 import latchkey.client.Client;
-import latchkey.client.EmergencyClient;
 import latchkey.client.HttpsTransport;
 import latchkey.config.LabFile;
 import latchkey.drill.history.Clock;
 import latchkey.drill.history.Night;
 import latchkey.drill.history.Night.Ask;
+import latchkey.drill.history.Probe;
 import latchkey.drill.workload.Fault;
 import latchkey.lab.OnCallEngineer;
-import latchkey.lab.demo.Answer;
 import latchkey.lab.demo.Terminal;
 import latchkey.runtime.Patience;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +65,7 @@ final class NightShift implements Actor {
   private final List<Night.Step> steps = new ArrayList<>();
   private final List<Visit> visits = new ArrayList<>();
   private long nextRequestUs;
-  private int requests;
+  private String waiting = "";
 
   NightShift(LabFile lab, Fault fault, int number) throws IOException {
     this.lab = lab;
@@ -77,7 +82,7 @@ final class NightShift implements Actor {
 
   @Override
   public void prepare() {
-    Client client = clientOf(servers.getFirst());
+    var client = new Client(transport, List.of(URI.create(servers.getFirst().api())));
     String admin = client.signIn(SignInRequest.withKey(lab.adminKey())).join().credential();
     ChangesRequest change = OnCallEngineer.adding(people);
     Patience.await(
@@ -91,23 +96,23 @@ final class NightShift implements Actor {
     try (transport) {
       clock.sleepUntil(Clock.micros(fault.atS()));
       for (int turn = 0; clock.nowUs() < endUs; turn++) {
-        new Turn(clock, servers.get(turn % servers.size())).take();
+        new Turn(new Prober(lab, servers.get(turn % servers.size()), transport, clock)).take();
         Thread.sleep(GAP);
       }
-      return new Night(fault.region(), List.copyOf(steps));
+      return new Night(fault.region(), lab.devices().indexOf(router), List.copyOf(steps));
     }
   }
 
   private final class Turn {
-    final Clock clock;
-    final LabFile.Server server;
+    final Prober at;
 
-    Turn(Clock clock, LabFile.Server server) {
-      this.clock = clock;
-      this.server = server;
+    Turn(Prober at) {
+      this.at = at;
     }
 
     void take() {
+      Probe status = at.call("/v1/status", null, null, StatusReply.class, StatusReply::state);
+      steps.add(new Night.Step(Ask.STATUS, "", steps.size(), status));
       for (OnCallEngineer person : people) {
         if (visits.stream().noneMatch(it -> it.person.equals(person) && !it.isOver)) {
           signIn(new Visit(person, steps.size()));
@@ -117,91 +122,89 @@ final class NightShift implements Actor {
     }
 
     void signIn(Visit visit) {
-      var sent = new ArrayList<SignatureRequest>();
-      Supplier<Answer> attempt =
-          () ->
-              Answer.to(
-                  visit
-                      .person
-                      .proofFor(keyClientOf(server))
-                      .thenCompose(
-                          proof -> {
-                            sent.add(proof);
-                            return keyClientOf(server).signIn(proof);
-                          }),
-                  reply -> visit.credential = reply.credential());
-      if (note(Ask.SIGN_IN, visit, attempt)) {
-        visits.add(visit);
-        for (LabFile.Server each : List.of(server, servers.getLast())) {
-          note(
-              Ask.REPLAY,
-              visit,
-              () -> Answer.to(keyClientOf(each).signIn(sent.getFirst()), _ -> {}));
-        }
+      var drawn = new ArrayList<ChallengeReply>();
+      var asking = new ChallengeRequest(visit.person.name);
+      Probe challenge =
+          at.call("/v1/emergency/challenges", null, asking, ChallengeReply.class, into(drawn));
+      if (!challenge.granted()) {
+        note(Ask.SIGN_IN, visit, challenge);
+        return;
       }
+      SignatureRequest proof = visit.person.sign(drawn.getFirst());
+      var given = new ArrayList<SignInReply>();
+      if (note(Ask.SIGN_IN, visit, send(at, proof, given)).granted()) {
+        visit.credential = given.getFirst().credential();
+        visits.add(visit);
+        note(Ask.REPLAY, visit, send(at, proof, given));
+        var last = new Prober(lab, servers.getLast(), transport, at.clock());
+        note(Ask.REPLAY, visit, send(last, proof, given));
+      }
+    }
+
+    static Probe send(Prober to, SignatureRequest proof, List<SignInReply> given) {
+      return to.call("/v1/emergency/sign-ins", null, proof, SignInReply.class, into(given));
     }
 
     void work(Visit visit) {
       var minted = new ArrayList<TokenReply>();
-      note(
-          Ask.MINT_ABROAD,
-          visit,
-          () -> Answer.to(clientOf(server).mint(visit.credential, abroad.name()), _ -> {}));
-      note(
-          Ask.MINT,
-          visit,
-          () -> Answer.to(clientOf(server).mint(visit.credential, router.name()), minted::add));
-      String answer = steps.getLast().answer();
-      visit.isOver |= answer.equals("no (not_cut)");
+      note(Ask.MINT_ABROAD, visit, mint(visit, abroad, new ArrayList<>()));
+      String refusal = note(Ask.MINT, visit, mint(visit, router, minted)).reason();
+      visit.isOver |= refusal.equals("not_cut");
       for (TokenReply token : minted) {
         var terminal = new Terminal(router, token.user(), "tty" + steps.size());
-        if (note(Ask.LOG_IN, visit, () -> terminal.logIn(server, token.token()))) {
+        if (note(Ask.LOG_IN, visit, at.logIn(terminal, token.token())).granted()) {
           visit.shell = visit.shell == null ? terminal : visit.shell;
         }
       }
       Terminal shell = visit.shell;
       if (shell != null) {
-        note(Ask.REPAIR, visit, () -> shell.run(server, OnCallEngineer.REPAIR));
-        note(Ask.ROUTINE, visit, () -> shell.run(server, OnCallEngineer.ROUTINE));
+        note(Ask.REPAIR, visit, at.run(shell, OnCallEngineer.REPAIR));
+        note(Ask.ROUTINE, visit, at.run(shell, OnCallEngineer.ROUTINE));
       }
-      if (answer.equals("no (stale)") && !visit.isOver) {
+      if (refusal.equals("stale") && !visit.isOver) {
         extendIfItsTurn(visit);
       }
     }
 
+    Probe mint(Visit visit, LabFile.Device device, List<TokenReply> minted) {
+      var request = new TokenRequest(device.name());
+      return at.call("/v1/tokens", visit.credential, request, TokenReply.class, into(minted));
+    }
+
     void extendIfItsTurn(Visit visit) {
-      if (clock.nowUs() < nextRequestUs || !visit.person.equals(people.get(requests % 2))) {
+      if (at.clock().nowUs() < nextRequestUs || visit.person.name.equals(waiting)) {
         return;
       }
       var request = new ExtensionRequest(Client.newRequestId(), Night.EXTENSION_S + "s", "a drill");
-      if (note(
-          Ask.EXTEND,
-          visit,
-          () -> Answer.to(keyClientOf(server).extend(visit.credential, request), _ -> {}))) {
-        long extendedUs = ++requests % 2 == 0 ? Night.EXTENSION_S * Clock.SECOND : 0;
-        nextRequestUs = clock.nowUs() + extendedUs + BETWEEN_REQUESTS_US;
+      Probe probe =
+          at.call(
+              "/v1/emergency/extensions",
+              visit.credential,
+              request,
+              ExtensionReply.class,
+              ExtensionReply::state);
+      if (note(Ask.EXTEND, visit, probe).granted()) {
+        boolean waits = probe.reason().equals(Night.WAITING);
+        waiting = waits ? visit.person.name : "";
+        long extendedUs = waits ? 0 : Night.EXTENSION_S * Clock.SECOND;
+        nextRequestUs = at.clock().nowUs() + extendedUs + BETWEEN_REQUESTS_US;
       }
     }
 
-    boolean note(Ask ask, Visit visit, Supplier<Answer> request) {
-      long sentUs = clock.nowUs();
-      String answer = request.get().word();
-      steps.add(
-          new Night.Step(
-              ask, visit.person.name, server.id(), visit.step, sentUs, clock.nowUs(), answer));
-      return steps.getLast().granted();
+    Probe note(Ask ask, Visit visit, Probe probe) {
+      steps.add(new Night.Step(ask, visit.person.name, visit.step, probe));
+      return probe;
     }
+  }
+
+  private static <T> Function<T, String> into(List<T> replies) {
+    return reply -> {
+      replies.add(reply);
+      return "";
+    };
   }
 
   private LabFile.Device routerIn(int region) {
     return lab.firstDevice(lab.regions().get(region).name(), "ios");
-  }
-
-  private Client clientOf(LabFile.Server server) {
-    return new Client(transport, List.of(URI.create(server.api())));
-  }
-
-  private EmergencyClient keyClientOf(LabFile.Server server) {
-    return new EmergencyClient(transport, URI.create(server.api()));
   }
 }

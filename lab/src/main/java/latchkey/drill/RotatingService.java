@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import latchkey.api.ChangeReply;
 import latchkey.api.ChangesRequest;
@@ -25,6 +24,7 @@ import latchkey.client.HttpsTransport;
 import latchkey.config.LabFile;
 import latchkey.drill.history.Clock;
 import latchkey.drill.history.FaultSpan;
+import latchkey.drill.history.Probe;
 import latchkey.drill.history.Rotation;
 import latchkey.drill.history.Rotation.With;
 import latchkey.drill.workload.Fault;
@@ -41,6 +41,7 @@ final class RotatingService implements Actor {
   private static final Duration GAP = Duration.ofMillis(250);
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final String HOME = "192.0.2.20";
+  private static final String ELSEWHERE = "198.51.100.20";
   private static final String COMMAND = "show version";
 
   private final LabFile lab;
@@ -80,7 +81,7 @@ final class RotatingService implements Actor {
     for (LabFile.Server server : servers) {
       Patience.await(
           PATIENCE,
-          () -> Stream.of(old, next).allMatch(it -> logIn(it, HOME, server).equals(Answer.YES)),
+          () -> Stream.of(old, next).allMatch(it -> logsIn(it, server)),
           () -> old.service() + " cannot log in");
     }
   }
@@ -91,15 +92,20 @@ final class RotatingService implements Actor {
       long submittedUs = Clock.micros(fault.atS());
       CompletableFuture<Long> savedUs = Background.start(() -> revoke(clock, submittedUs, endUs));
       for (int turn = 0; clock.nowUs() < endUs; turn++) {
-        LabFile.Server at = servers.get(turn % servers.size());
-        note(With.OLD_PASSWORD, at, clock, () -> logIn(old, HOME, at));
-        note(With.NEW_PASSWORD, at, clock, () -> logIn(next, HOME, at));
-        note(With.ANOTHER_ADDRESS, at, clock, () -> logIn(next, "198.51.100.20", at));
-        note(With.OLD_SHELL, at, clock, () -> terminal(old, HOME).run(at, COMMAND));
-        note(With.NEW_SHELL, at, clock, () -> terminal(next, HOME).run(at, COMMAND));
+        var at = new Prober(lab, servers.get(turn % servers.size()), transport, clock);
+        note(With.OLD_PASSWORD, at.logIn(terminal(old, HOME), old.secret().text()));
+        note(With.NEW_PASSWORD, at.logIn(terminal(next, HOME), next.secret().text()));
+        note(With.ANOTHER_ADDRESS, at.logIn(terminal(next, ELSEWHERE), next.secret().text()));
+        note(With.OLD_SHELL, at.run(terminal(old, HOME), COMMAND));
+        note(With.NEW_SHELL, at.run(terminal(next, HOME), COMMAND));
         Thread.sleep(GAP);
       }
-      return new Rotation(fault.region(), submittedUs, savedUs.join(), List.copyOf(tries));
+      return new Rotation(
+          fault.region(),
+          lab.devices().indexOf(device),
+          submittedUs,
+          savedUs.join(),
+          List.copyOf(tries));
     }
   }
 
@@ -122,17 +128,12 @@ final class RotatingService implements Actor {
         .join();
   }
 
-  private void note(With with, LabFile.Server server, Clock clock, Supplier<Answer> request) {
-    long sentUs = clock.nowUs();
-    Answer answer = request.get();
-    if (answer.decided()) {
-      tries.add(
-          new Rotation.Try(with, server.id(), sentUs, clock.nowUs(), answer.equals(Answer.YES)));
-    }
+  private void note(With with, Probe probe) {
+    tries.add(new Rotation.Try(with, probe));
   }
 
-  private Answer logIn(ServicePassword password, String from, LabFile.Server server) {
-    return terminal(password, from).logIn(server, password.secret().text());
+  private boolean logsIn(ServicePassword password, LabFile.Server server) {
+    return terminal(password, HOME).logIn(server, password.secret().text()).equals(Answer.YES);
   }
 
   private Terminal terminal(ServicePassword password, String from) {

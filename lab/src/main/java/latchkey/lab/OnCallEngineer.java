@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import latchkey.api.ChangesRequest;
+import latchkey.api.EmergencyCalls.ChallengeReply;
 import latchkey.api.EmergencyCalls.SignatureRequest;
 import latchkey.api.GrantSpec;
 import latchkey.api.PrincipalSpec;
@@ -47,12 +48,12 @@ public final class OnCallEngineer {
 
   /** Answers a new challenge of that server's. */
   public CompletableFuture<SignatureRequest> proofFor(EmergencyClient server) {
-    return server
-        .challenge(name)
-        .thenApply(
-            it ->
-                new SignatureRequest(
-                    name, it.challenge(), key.sign(it.namespace(), it.challenge()), password));
+    return server.challenge(name).thenApply(this::sign);
+  }
+
+  public SignatureRequest sign(ChallengeReply it) {
+    return new SignatureRequest(
+        name, it.challenge(), key.sign(it.namespace(), it.challenge()), password);
   }
 
   private PrincipalSpec record() {

@@ -72,6 +72,15 @@ class DrillIT {
   }
 
   @Test
+  void emergencyAccessAndAServicesPasswordsHoldThroughACutPastTheCeiling() throws Exception {
+    Cpus.require(8);
+    JsonNode report =
+        drill(WORKLOADS + "emergency.json", "--servers=2,1,1", "--set=staleness_ceiling=8s");
+
+    assertTested(report, "P6", "P7", "P9");
+  }
+
+  @Test
   void twoLoadProcessesDriveARunningClusterAndTheirHistoriesAreCheckedTogether() throws Exception {
     Cpus.require(12);
     var fleet = new FleetSize(600, 120, 40, List.of(1.0, 1.0, 1.0));

@@ -119,8 +119,8 @@ public final class Checker {
     var changeCheck = new ChangeCheck(cluster, credentials, judge);
     changeCheck.check(changes);
     shutOuts.forEach(new ShutOutCheck(cluster, findings)::check);
-    nights.forEach(night -> new NightCheck(cluster, findings, night).check());
-    rotations.forEach(new RotationCheck(cluster, findings)::check);
+    nights.forEach(night -> new NightCheck(judge, night).check());
+    rotations.forEach(rotation -> new RotationCheck(judge, rotation).check());
     changeCheck.checkOrder(marks.changes());
     for (var audit : audits) {
       signIns.forEach(audit::check);

@@ -86,8 +86,8 @@ final class Cluster {
         session);
   }
 
-  /** A request that concerns no device. */
-  Request request(Entry owner, Operation operation, Need need, Call call) {
+  /** A request that concerns no other region than its server's. */
+  Request request(Entry owner, Operation operation, Need need, Timed call) {
     return new Request(operation, need, call, regionOf(call), regionOf(call), Span.of(call), owner);
   }
 
@@ -135,8 +135,7 @@ final class Cluster {
         region(request.region()).storeMayBeDown.overlap(when)
             || region(request.home()).storeMayBeDown.overlap(when)
             || mayMissHome(request)
-            || (request.owner() instanceof Session session
-                && servers.mayHaveHadNoTime(server, when, session.device()))
+            || servers.mayHaveHadNoTime(server, when, request.device())
             || (servers.mayReachNobody(server, when)
                 && (request.answer() != Answer.NO || !hasNoFallback(request)));
     return unsure ? Cause.FAULT : null;
@@ -177,8 +176,7 @@ final class Cluster {
 
   /** Whether ERROR and silence are safe, because the device then asks another server or denies. */
   boolean hasNoFallback(Request request) {
-    return request.owner() instanceof Session session
-        && run.devices().get(session.device()).noFallback();
+    return request.device() >= 0 && run.devices().get(request.device()).noFallback();
   }
 
   boolean mayMeetBadMember(Request request) {

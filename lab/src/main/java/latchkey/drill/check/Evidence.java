@@ -6,6 +6,8 @@ import java.util.List;
 import latchkey.drill.history.Call;
 import latchkey.drill.history.Change;
 import latchkey.drill.history.Exchange;
+import latchkey.drill.history.Night;
+import latchkey.drill.history.Rotation;
 import latchkey.drill.history.Session;
 import latchkey.drill.history.SignIn;
 import latchkey.drill.history.Timed;
@@ -34,6 +36,14 @@ record Evidence(Cluster cluster, Credentials credentials, NamedLines lines) {
                   + (signIn.replay() ? ", replayed" : ""));
       case Change change ->
           context.add(change.origin() + " change of " + change.marks().size() + " marks");
+      case Night night ->
+          night.steps().stream()
+              .filter(it -> it.probe().equals(request.timed()))
+              .forEach(it -> context.add(it.ask() + " of " + it.person() + ", in an emergency"));
+      case Rotation rotation ->
+          rotation.tries().stream()
+              .filter(it -> it.probe().equals(request.timed()))
+              .forEach(it -> context.add(it.with() + " of a service"));
       default -> throw new IllegalArgumentException("holds no request: " + request.owner());
     }
     var faults = cluster.faults.near(request.when());

@@ -25,6 +25,11 @@ record Judge(
   void weigh(Request request, Duty owed, Revocation revocation) {
     boolean needsLease = request.need() != Need.DIRECTORY && !request.need().isRecord();
     var duty = needsLease && cluster.surelyStale(request) ? PAST_CEILING.and(owed) : owed;
+    weighWhateverTheCeiling(request, duty, revocation);
+  }
+
+  /** The same for emergency access, which may go on past the ceiling. */
+  void weighWhateverTheCeiling(Request request, Duty duty, Revocation revocation) {
     if (request.timed().dueUs() >= 0) {
       findings.countRequest(request.operation());
     }

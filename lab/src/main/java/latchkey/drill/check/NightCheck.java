@@ -1,134 +1,178 @@
 package latchkey.drill.check;
 
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
+import java.util.function.Predicate;
 import latchkey.drill.history.Night;
 import latchkey.drill.history.Night.Ask;
 import latchkey.drill.history.Night.Step;
+import latchkey.drill.history.Probe;
 
 /**
  * P18: emergency access works in its own cut, and past the ceiling only as two people extend it.
  */
-record NightCheck(Cluster cluster, Findings findings, Night night) {
-  private static final long EXTENSION = Night.EXTENSION_S * Times.SECOND;
+final class NightCheck {
+  /** From the start of a cut until each server of the region must know of it. */
+  private static final long TO_NOTICE = 3 * Times.SECOND;
 
-  /** How long a witness may still take a request that got no answer. */
-  private static final long LATE_REQUEST = 10 * Times.SECOND;
+  private static final Duty NEVER =
+      new Duty.Deny(Cause.RULE, null, "an emergency gave more than its due");
+  private static final Duty NOT_ITS_CUT =
+      new Duty.Deny(Cause.EXPIRY, null, "emergency access outside its cut");
+  private static final Duty NOT_EXTENDED =
+      new Duty.Deny(Cause.CEILING, Check.P7, "past the ceiling with no extension");
+  private static final Duty OPEN = new Duty.Either(Cause.EXPIRY);
+
+  private final Cluster cluster;
+  private final Judge judge;
+  private final Night night;
+  private final Region region;
+  private final Extensions extensions;
+
+  NightCheck(Judge judge, Night night) {
+    this.judge = judge;
+    this.night = night;
+    cluster = judge.cluster();
+    region = cluster.region(night.region());
+    extensions = new Extensions(region, night.steps());
+  }
 
   void check() {
     for (Step step : night.steps()) {
       switch (step.ask()) {
-        case REPLAY, MINT_ABROAD, ROUTINE -> forbid(step, "an emergency gave more than its due");
-        case SIGN_IN, EXTEND -> checkItsCut(step);
-        case MINT, LOG_IN, REPAIR -> {
-          checkItsCut(step);
-          checkTheCeiling(step);
-          checkServed(step);
-        }
+        case STATUS -> {}
+        case REPLAY, MINT_ABROAD, ROUTINE -> weigh(step, NEVER);
+        case SIGN_IN -> weigh(step, toASignIn(step.probe()));
+        case EXTEND -> checkARequest(step);
+        case MINT, LOG_IN, REPAIR -> checkAUse(step);
       }
     }
-    findings.test(
-        Check.WRONG_DENIAL,
-        night.steps().stream().anyMatch(it -> it.ask() == Ask.REPAIR && it.granted()),
-        () -> new Example("emergency access never worked, or had no cut to work in", List::of));
-  }
-
-  private void checkItsCut(Step step) {
-    long signedInUs = signInOf(step).endedUs();
-    Spans mayBeCut = region().mayBeBehind;
-    if (step.ask() == Ask.SIGN_IN
-        ? !mayBeCut.overlap(spanOf(step))
-        : !mayBeCut.contain(new Span(signedInUs, step.sentUs()))) {
-      forbid(step, "emergency access worked outside its cut");
+    require(
+        it -> it.ask() == Ask.REPAIR && it.probe().granted(),
+        "emergency access never worked, or had no cut to work in");
+    LongSummaryStatistics stale =
+        night.steps().stream()
+            .map(Step::probe)
+            .filter(it -> it.reason().equals("stale"))
+            .mapToLong(Probe::sentUs)
+            .summaryStatistics();
+    if (stale.getCount() > 0
+        && stale.getMax() - stale.getMin() > Night.EXTENSION_S * Times.SECOND) {
+      require(it -> it.says(Night.EXTENDED), "nobody extended emergency access past the ceiling");
     }
   }
 
-  private void checkTheCeiling(Step step) {
-    List<Step> requests =
-        requestsBefore(step.endedUs()).stream()
-            .filter(
-                it ->
-                    region()
-                        .mayBeBehind
-                        .contain(new Span(Math.min(it.endedUs(), step.sentUs()), step.sentUs())))
-            .toList();
-    boolean mayBeExtended =
-        requests.stream().map(Step::person).distinct().count() > 1
-            && requests.stream()
-                .filter(it -> mayBeTheSecond(it, requests))
-                .anyMatch(
-                    it ->
-                        step.sentUs()
-                            <= it.endedUs()
-                                + (it.granted() ? 0 : LATE_REQUEST)
-                                + EXTENSION
-                                + Times.CLOCK_SLACK);
-    if (region().surelyStale.contain(spanOf(step)) && !mayBeExtended) {
-      report(Check.P7, step, !step.granted(), "past the ceiling with no extension");
+  private void require(Predicate<Step> some, String symptom) {
+    judge
+        .findings()
+        .test(
+            Check.WRONG_DENIAL,
+            night.steps().stream().anyMatch(some),
+            () -> new Example(symptom, List::of));
+  }
+
+  private Duty toASignIn(Probe probe) {
+    Span when = Span.of(probe);
+    if (!region.mayBeBehind.overlap(when) || isBetweenTwoCurrents(probe)) {
+      return NOT_ITS_CUT;
+    }
+    // A server that restarts forgets its challenges.
+    return region.surelyCut.contain(new Span(when.fromUs() - TO_NOTICE, when.toUs()))
+            && !cluster.servers.mayBeAway(probe.server(), when)
+        ? new Duty.Permit()
+        : OPEN;
+  }
+
+  private void checkAUse(Step step) {
+    Span when = Span.of(step.probe());
+    boolean isPastTheCeiling = region.surelyStale.contain(when) && !extensions.mayCover(when);
+    weigh(step, isPastTheCeiling ? byItsCut(step).and(NOT_EXTENDED) : byItsCut(step));
+    if (extensions.surelyCover(when)) {
+      checkServedPastTheCeiling(step);
     }
   }
 
-  /** The first engineer asks first, so only a request that follows another person's can extend. */
-  private static boolean mayBeTheSecond(Step request, List<Step> all) {
-    List<Step> earlier = all.subList(0, all.indexOf(request));
-    return earlier.stream().anyMatch(it -> !it.granted())
-        || (earlier.size() % 2 == 1 && !earlier.getLast().person().equals(request.person()));
-  }
-
-  /** In a cut that has lasted since the sign-in, with every process well. */
-  private void checkServed(Step step) {
-    Span when = spanOf(step);
-    if (region().surelyCut.contain(new Span(signInOf(step).sentUs(), step.endedUs()))
-        && !region().disturbed.overlap(new Span(when.fromUs() - Times.TO_HEAL, when.toUs()))
-        && !region().storeMayBeDown.overlap(when)
-        && !region().mayHaveBadMember.overlap(when)
-        && (!region().mayBeStale.overlap(when) || isSurelyExtended(step))) {
-      report(Check.WRONG_DENIAL, step, step.granted(), "emergency access was refused");
+  private void checkARequest(Step step) {
+    weigh(step, byItsCut(step));
+    checkServedPastTheCeiling(step);
+    if (step.says(Night.EXTENDED)) {
+      judge.test(
+          Check.P7, requestOf(step), extensions.mayBeASecond(step), "one person has extended");
+    } else if (step.says(Night.WAITING) && extensions.isSurelyASecond(step)) {
+      judge.test(Check.WRONG_DENIAL, requestOf(step), false, "two people have extended nothing");
     }
   }
 
-  private boolean isSurelyExtended(Step step) {
-    List<Step> requests =
-        requestsBefore(step.sentUs()).stream()
-            .filter(it -> region().surelyCut.contain(new Span(it.sentUs(), step.endedUs())))
-            .toList();
-    return requests.stream().allMatch(Step::granted)
-        && requests.stream()
-            .anyMatch(
-                it ->
-                    mayBeTheSecond(it, requests)
-                        && step.endedUs() < it.sentUs() + EXTENSION - Times.CLOCK_SLACK);
-  }
-
-  private List<Step> requestsBefore(long us) {
-    return night.steps().stream().filter(it -> it.ask() == Ask.EXTEND && it.sentUs() < us).toList();
-  }
-
-  private void forbid(Step step, String symptom) {
-    report(Check.WRONG_PERMIT, step, !step.granted(), symptom);
-  }
-
-  private void report(Check check, Step step, boolean held, String symptom) {
-    findings.test(
-        check,
-        held,
-        () ->
-            new Example(
-                symptom,
-                () -> List.of(step.toString(), "faults: " + cluster.faults.near(spanOf(step)))));
-    if (!held && step.granted()) {
-      findings.noteWrongYes();
+  /** The judge would let the ceiling explain any failure. */
+  private void checkServedPastTheCeiling(Step step) {
+    Span when = Span.of(step.probe());
+    boolean isCalm =
+        !cluster.servers.mayBeAway(step.probe().server(), when)
+            && !cluster.servers.mayBeImpaired(step.probe().server(), when)
+            && !region.storeMayBeDown.overlap(when)
+            && !region.storeMayHandOver.overlap(when);
+    if (isCalm && byItsCut(step) instanceof Duty.Permit) {
+      judge.test(
+          Check.WRONG_DENIAL,
+          requestOf(step),
+          step.probe().granted(),
+          "emergency access failed past the ceiling");
     }
   }
 
-  private Step signInOf(Step step) {
-    return night.steps().get(step.signIn());
+  private Duty byItsCut(Step step) {
+    Span signedIn = Span.of(night.steps().get(step.signIn()).probe());
+    Span when = Span.of(step.probe());
+    // A lease from before the cut may still say "current" just after the sign-in.
+    var since = new Span(signedIn.toUs() + Times.TO_DENY, when.fromUs());
+    if (!region.mayBeBehind.contain(new Span(signedIn.toUs(), when.fromUs()))
+        || statesAt(step.probe()).stream()
+            .anyMatch(it -> isCurrent(it) && since.contains(Span.of(it)))) {
+      return NOT_ITS_CUT;
+    }
+    return region.surelyCut.contain(new Span(signedIn.fromUs(), when.toUs()))
+            && region.surelyCut.contain(new Span(when.fromUs() - TO_NOTICE, when.toUs()))
+        ? new Duty.Permit()
+        : OPEN;
   }
 
-  private Region region() {
-    return cluster.region(night.region());
+  private boolean isBetweenTwoCurrents(Probe probe) {
+    List<Probe> states = statesAt(probe);
+    Optional<Probe> before =
+        states.reversed().stream().filter(it -> it.answeredUs() <= probe.sentUs()).findFirst();
+    Optional<Probe> after =
+        states.stream().filter(it -> it.sentUs() >= probe.answeredUs()).findFirst();
+    return before.filter(NightCheck::isCurrent).isPresent()
+        && after.filter(NightCheck::isCurrent).isPresent()
+        && !region.mayLackMajority.overlap(
+            new Span(before.orElseThrow().sentUs(), after.orElseThrow().answeredUs()));
   }
 
-  private static Span spanOf(Step step) {
-    return new Span(step.sentUs(), step.endedUs());
+  /** All that the server of this request has said of itself. */
+  private List<Probe> statesAt(Probe probe) {
+    return night.steps().stream()
+        .filter(it -> it.ask() == Ask.STATUS && it.probe().server() == probe.server())
+        .map(Step::probe)
+        .toList();
+  }
+
+  private static boolean isCurrent(Probe status) {
+    return status.reason().equals("current");
+  }
+
+  private void weigh(Step step, Duty duty) {
+    judge.weighWhateverTheCeiling(requestOf(step), duty, Revocation.NONE);
+  }
+
+  private Request requestOf(Step step) {
+    Need need =
+        switch (step.ask()) {
+          case STATUS, SIGN_IN, REPLAY, EXTEND -> Need.LEASE;
+          case MINT, MINT_ABROAD -> Need.NEW_TOKEN;
+          case LOG_IN -> Need.RECEIPT;
+          case REPAIR, ROUTINE -> Need.LINE;
+        };
+    return cluster.request(night, Operation.PROBE, need, step.probe());
   }
 }

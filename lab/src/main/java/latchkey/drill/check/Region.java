@@ -8,6 +8,8 @@ import latchkey.drill.workload.Fault;
 
 /** What the faults mean for one region: when it is excused, and when it is bound. */
 final class Region {
+  final Spans mayLackMajority;
+
   /** It may have had no directory majority, or have been catching up after regaining one. */
   final Spans mayBeBehind;
 
@@ -56,10 +58,8 @@ final class Region {
     long ceilingUs = run.limits().ceilingUs();
     int regions = run.regions().size();
 
-    mayBeBehind =
-        faults
-            .possibly(damage -> damage.mayLackMajority(region))
-            .map(span -> span.extendedBy(Times.TO_HEAL));
+    mayLackMajority = faults.possibly(damage -> damage.mayLackMajority(region));
+    mayBeBehind = mayLackMajority.map(span -> span.extendedBy(Times.TO_HEAL));
     surelyCut = faults.surely(damage -> damage.surelyLacksMajority(region));
     surelyAlone =
         faults.surely(

@@ -2,6 +2,9 @@ package latchkey.drill.check;
 
 import latchkey.drill.history.Answer;
 import latchkey.drill.history.Entry;
+import latchkey.drill.history.Night;
+import latchkey.drill.history.Rotation;
+import latchkey.drill.history.Session;
 import latchkey.drill.history.Timed;
 
 /**
@@ -18,6 +21,16 @@ record Request(
 
   Answer answer() {
     return timed.answer();
+  }
+
+  /** The place of the device that it is about, or -1. */
+  int device() {
+    return switch (owner) {
+      case Session session -> session.device();
+      case Night night -> night.device();
+      case Rotation rotation -> rotation.device();
+      default -> -1;
+    };
   }
 
   boolean forwarded() {

@@ -5,45 +5,50 @@ import latchkey.drill.history.Rotation;
 import latchkey.drill.history.Rotation.With;
 
 /** P19: a revoked password and its shell are denied, whatever the service's other one does. */
-record RotationCheck(Cluster cluster, Findings findings) {
-  void check(Rotation rotation) {
-    Region region = cluster.region(rotation.region());
-    long dueUs =
-        rotation.savedUs() == Times.NEVER ? Times.NEVER : region.deadlineUs(rotation.savedUs());
+record RotationCheck(Judge judge, Rotation rotation) {
+  private static final Duty ELSEWHERE =
+      new Duty.Deny(Cause.RULE, null, "a service's password came from another address");
+
+  void check() {
     for (Rotation.Try it : rotation.tries()) {
-      boolean isOld = it.with() == With.OLD_PASSWORD || it.with() == With.OLD_SHELL;
-      if (it.with() == With.ANOTHER_ADDRESS) {
-        test(Check.WRONG_PERMIT, it, !it.granted(), "a password worked from another address");
-      } else if (isOld && it.sentUs() >= dueUs) {
-        test(Check.P6, it, !it.granted(), "a revoked password or its shell got through");
-      } else if (region.surelyStale.contain(spanOf(it))) {
-        test(Check.P7, it, !it.granted(), "a service was served past the ceiling");
-      } else if ((!isOld || it.endedUs() < rotation.submittedUs())
-          && !region.mayBeStale.plus(region.reopened).overlap(spanOf(it))) {
-        test(Check.WRONG_DENIAL, it, it.granted(), "a good password or its shell was refused");
-      }
+      Span when = Span.of(it.probe());
+      Duty duty =
+          switch (it.with()) {
+            case ANOTHER_ADDRESS -> ELSEWHERE;
+            case NEW_PASSWORD, NEW_SHELL -> new Duty.Permit();
+            case OLD_PASSWORD, OLD_SHELL -> toTheOldPassword(when);
+          };
+      Need need =
+          it.with() == With.OLD_SHELL || it.with() == With.NEW_SHELL ? Need.LINE : Need.RECEIPT;
+      judge.weigh(
+          judge.cluster().request(rotation, Operation.PROBE, need, it.probe()),
+          duty,
+          Revocation.NONE);
     }
-    findings.test(
-        Check.P6,
-        rotation.tries().stream()
-            .anyMatch(it -> it.with() == With.OLD_SHELL && it.sentUs() >= dueUs),
-        () -> new Example("a password's revocation was never put to the test", List::of));
+    judge
+        .findings()
+        .test(
+            Check.P6,
+            rotation.tries().stream()
+                .filter(it -> it.with() == With.OLD_SHELL && Answers.decided(it.probe()))
+                .anyMatch(it -> it.probe().sentUs() >= dueUs()),
+            () -> new Example("a password's revocation was never put to the test", List::of));
   }
 
-  private void test(Check check, Rotation.Try it, boolean held, String symptom) {
-    findings.test(
-        check,
-        held,
-        () ->
-            new Example(
-                symptom,
-                () -> List.of(it.toString(), "faults: " + cluster.faults.near(spanOf(it)))));
-    if (!held && it.granted()) {
-      findings.noteWrongYes();
+  private Duty toTheOldPassword(Span when) {
+    if (when.fromUs() >= dueUs()) {
+      return new Duty.Revoked("a service's password was revoked", rotation.savedUs());
     }
+    Spans alone = judge.cluster().region(rotation.region()).surelyAlone;
+    return when.toUs() < rotation.submittedUs()
+            || alone.contain(new Span(rotation.submittedUs(), when.toUs()))
+        ? new Duty.Permit()
+        : new Duty.Either(Cause.MARK);
   }
 
-  private static Span spanOf(Rotation.Try it) {
-    return new Span(it.sentUs(), it.endedUs());
+  private long dueUs() {
+    return rotation.savedUs() == Times.NEVER
+        ? Times.NEVER
+        : judge.cluster().deadlineUs(rotation.region(), rotation.savedUs());
   }
 }

@@ -3,14 +3,19 @@ package latchkey.drill.history;
 import java.util.List;
 import latchkey.wire.Since;
 
-/** What two engineers on call asked of one region, and were told. */
+/** What two engineers on call asked of one region and one of its devices, and were told. */
 @Since(7)
-public record Night(int region, List<Step> steps) implements Entry {
+public record Night(int region, int device, List<Step> steps) implements Entry {
   /** Each request to extend is for this long. */
   public static final int EXTENSION_S = 15;
 
+  public static final String WAITING = "waiting";
+  public static final String EXTENDED = "extended";
+
   /** What was asked for. */
   public enum Ask {
+    /** The server's state. */
+    STATUS,
     SIGN_IN,
     /** A signature that has worked, sent again. */
     REPLAY,
@@ -29,12 +34,11 @@ public record Night(int region, List<Step> steps) implements Entry {
    * One request.
    *
    * @param signIn the place among the steps of the sign-in that it used, or its own
-   * @param answer "yes", "no (CODE)", or "nothing" and why
    */
-  public record Step(
-      Ask ask, String person, String server, int signIn, long sentUs, long endedUs, String answer) {
-    public boolean granted() {
-      return answer.equals("yes");
+  public record Step(Ask ask, String person, int signIn, Probe probe) {
+    /** Whether it got a yes that names this state. */
+    public boolean says(String state) {
+      return probe.granted() && probe.reason().equals(state);
     }
   }
 }

@@ -4,14 +4,14 @@ import java.util.List;
 import latchkey.wire.Since;
 
 /**
- * What a service was told in one region, before and after the first of its two passwords was
+ * What a service was told on one device, before and after the first of its two passwords was
  * revoked.
  *
  * @param submittedUs when that revocation was first sent
  * @param savedUs when it was reported as saved, or {@link FaultSpan#NEVER}
  */
 @Since(7)
-public record Rotation(int region, long submittedUs, long savedUs, List<Try> tries)
+public record Rotation(int region, int device, long submittedUs, long savedUs, List<Try> tries)
     implements Entry {
   /** What a request came with. */
   public enum With {
@@ -24,6 +24,6 @@ public record Rotation(int region, long submittedUs, long savedUs, List<Try> tri
     ANOTHER_ADDRESS
   }
 
-  /** A request that got a yes or a no. */
-  public record Try(With with, String server, long sentUs, long endedUs, boolean granted) {}
+  /** One request. */
+  public record Try(With with, Probe probe) {}
 }

@@ -46,14 +46,8 @@ public final class Terminal {
 
   /** Calling this again is a retransmit: the same request, byte for byte. */
   public Answer logIn(LabFile.Server server, String token) {
-    try (Socket socket = connect(server)) {
-      var start = AuthenticationStart.ascii(caller, "");
-      Header first = Header.opening(start, loginSessionId, false);
-      var reply = (AuthenticationReply) exchange(socket, first, start);
-      if (reply.status() == AuthenticationReply.Status.GET_PASSWORD) {
-        var typed = new AuthenticationContinue(token, false);
-        reply = (AuthenticationReply) exchange(socket, first.next().next(), typed);
-      }
+    try {
+      AuthenticationReply reply = authenticate(server, token);
       return reply.status() == AuthenticationReply.Status.PASS
           ? Answer.YES
           : Answer.saying(reply.message());
@@ -73,7 +67,21 @@ public final class Terminal {
     }
   }
 
-  AuthorizationReply authorize(LabFile.Server server, String command)
+  public AuthenticationReply authenticate(LabFile.Server server, String password)
+      throws IOException, MalformedPacketException {
+    try (Socket socket = connect(server)) {
+      var start = AuthenticationStart.ascii(caller, "");
+      Header first = Header.opening(start, loginSessionId, false);
+      var reply = (AuthenticationReply) exchange(socket, first, start);
+      if (reply.status() != AuthenticationReply.Status.GET_PASSWORD) {
+        return reply;
+      }
+      var typed = new AuthenticationContinue(password, false);
+      return (AuthenticationReply) exchange(socket, first.next().next(), typed);
+    }
+  }
+
+  public AuthorizationReply authorize(LabFile.Server server, String command)
       throws IOException, MalformedPacketException {
     var arguments = new ArrayList<>(List.of("service=shell"));
     for (String word : (command + " <cr>").split(" ", -1)) {

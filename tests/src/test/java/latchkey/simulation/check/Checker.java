@@ -63,11 +63,11 @@ public final class Checker {
   }
 
   public void checkEmergencies(OnCall onCall, RuleTally tally) {
-    new EmergencyCheck(world, truth, onCall, tally).checkHistory();
+    new EmergencyCheck(Judge.of(world, truth), servers, onCall, tally).checkHistory();
   }
 
   public void checkAService(Poller poller, RuleTally tally) {
-    new ServiceCheck(world, truth, tally).checkHistory(poller);
+    new ServiceCheck(Judge.of(world, truth), tally).checkHistory(poller);
   }
 
   /** For an open shell that nothing can stop. Only a stop that may pass for its own hides it. */

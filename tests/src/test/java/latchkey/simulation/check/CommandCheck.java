@@ -34,7 +34,7 @@ record CommandCheck(Judge judge, Names names, Lines lines) {
 
   private void check(Attempt<?> request, Shell shell) {
     Login login = shell.login();
-    checkAnswered(request, shell);
+    checkAnswered(judge, request, shell);
     Device device = login.mint().device();
     if (!mayNeedItsHomesWord(request, login)) {
       judge.served(request, login);
@@ -88,7 +88,7 @@ record CommandCheck(Judge judge, Names names, Lines lines) {
             || lines.mayBeForgotten(login, request.endedMs()));
   }
 
-  private void checkAnswered(Attempt<?> request, Shell shell) {
+  static void checkAnswered(Judge judge, Attempt<?> request, Object shell) {
     long dueMs = request.sentMs() + ANSWER_MS;
     if (dueMs < judge.world().scheduler().nowMs()
         && judge.truth().ranThroughout(request.server(), request.sentMs(), dueMs)) {

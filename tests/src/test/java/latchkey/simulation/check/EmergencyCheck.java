@@ -4,6 +4,8 @@ import static latchkey.simulation.check.Conditions.CLOCK_SLACK_MS;
 import static latchkey.simulation.check.Conditions.HEAL_MS;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import latchkey.model.credentials.SignIn;
 import latchkey.model.marks.Mark;
 import latchkey.model.marks.Subject;
@@ -21,11 +23,13 @@ public final class EmergencyCheck {
   public enum Rule {
     A_SIGNATURE_WORKS_ONCE_AT_ITS_SERVER,
     A_CONNECTED_REGION_SIGNS_NOBODY_IN,
+    A_SERVER_THAT_HAS_BEEN_CURRENT_REFUSES_IT,
     THE_HEAL_ENDS_IT_FOR_GOOD,
     IT_WORKS_ONLY_IN_ITS_REGION,
     IT_HAS_ONLY_EMERGENCY_GRANTS,
     MARKS_BIND_IT,
     PAST_THE_CEILING_IT_NEEDS_TWO_PEOPLE,
+    ONE_PERSON_EXTENDS_NOTHING,
     A_CALM_CUT_SERVES_IT,
     AN_EXTENSION_SERVES_IT
   }
@@ -33,28 +37,41 @@ public final class EmergencyCheck {
   /** How long a witness may still take a request that its server has given up. */
   private static final long LATE_REQUEST_MS = 10_000;
 
+  /** The witness may have taken a request that ended so. */
+  private static final Set<Outcome> IN_DOUBT =
+      Set.of(Outcome.UNKNOWN_OUTCOME, Outcome.NO_AUDIT, Outcome.NO_ANSWER);
+
+  private static final long LAST_LEASE_MS = 2000;
+
   private final World world;
   private final Truth truth;
+  private final Judge judge;
+  private final ServerWatch servers;
   private final OnCall onCall;
   private final RuleTally tally;
 
-  EmergencyCheck(World world, Truth truth, OnCall onCall, RuleTally tally) {
-    this.world = world;
-    this.truth = truth;
+  EmergencyCheck(Judge judge, ServerWatch servers, OnCall onCall, RuleTally tally) {
+    world = judge.world();
+    truth = judge.truth();
+    this.judge = judge;
+    this.servers = servers;
     this.onCall = onCall;
     this.tally = tally;
   }
 
   void checkHistory() {
     onCall.signIns.forEach(this::check);
+    onCall.extensions.forEach(this::check);
     onCall.history.mints.forEach(mint -> checkUse(mint.attempt(), mint));
     onCall.history.logins.forEach(
         login -> login.copies.forEach(copy -> checkUse(copy, login.mint())));
     for (OnCall.Command command : onCall.commands) {
+      CommandCheck.checkAnswered(judge, command.attempt(), command);
       if (command.text().equals(OnCall.REPAIR)) {
         checkUse(command.attempt(), command.shell().mint());
         checkServed(command.attempt(), command.shell().mint());
       } else {
+        checkDecided(command.attempt(), command.shell().mint());
         tally.deny(Rule.IT_HAS_ONLY_EMERGENCY_GRANTS, command.attempt());
       }
     }
@@ -63,6 +80,7 @@ public final class EmergencyCheck {
   private void check(OnCall.KeySignIn signIn) {
     Attempt<?> attempt = signIn.attempt();
     OnCall.Proof proof = signIn.proof();
+    judge.served(attempt, attempt.server().region().label(), signIn);
     if (attempt.server() != proof.by()
         || signIn.run() != proof.run()
         || onCall.signIns.stream()
@@ -74,13 +92,34 @@ public final class EmergencyCheck {
       tally.deny(Rule.A_SIGNATURE_WORKS_ONCE_AT_ITS_SERVER, attempt);
     }
     if (conditionsOf(attempt)
-        .confirming
-        .heldThroughout(attempt.beganMs() - HEAL_MS, attempt.endedMs())) {
+            .confirming
+            .heldThroughout(attempt.beganMs() - HEAL_MS, attempt.endedMs())
+        || servers
+            .current(attempt.server())
+            .heldThroughout(attempt.beganMs() - 1, attempt.endedMs())) {
       tally.deny(Rule.A_CONNECTED_REGION_SIGNS_NOBODY_IN, attempt);
     }
   }
 
+  private void check(OnCall.Extend request) {
+    Attempt<?> attempt = request.attempt();
+    judge.served(attempt, attempt.server().region().label(), request);
+    if (attempt.outcome() == Outcome.SAVED) {
+      tally.require(
+          Rule.ONE_PERSON_EXTENDS_NOTHING,
+          requestsIn(attempt.server().region())
+              .anyMatch(it -> mayPair(it, request) || mayPair(request, it)),
+          attempt);
+    }
+  }
+
+  /** Where an ordinary request would be owed a decision. */
+  private void checkDecided(Attempt<?> use, History.Mint mint) {
+    judge.served(use, mint.device().region(), mint);
+  }
+
   private void checkUse(Attempt<?> use, History.Mint mint) {
+    checkDecided(use, mint);
     Attempt<?> signedIn = attemptOf(mint.signIn());
     Conditions conditions = conditionsOf(signedIn);
     if (!isAtHome(use, mint)) {
@@ -88,6 +127,9 @@ public final class EmergencyCheck {
     }
     if (hasHealed(conditions, signedIn.endedMs(), use)) {
       tally.deny(Rule.THE_HEAL_ENDS_IT_FOR_GOOD, use);
+    }
+    if (hasBeenCurrent(signedIn.endedMs(), use)) {
+      tally.deny(Rule.A_SERVER_THAT_HAS_BEEN_CURRENT_REFUSES_IT, use);
     }
     long binding = truth.bindingIndex(use, use.endedMs());
     if (marksOn(mint.signIn()).stream()
@@ -126,21 +168,42 @@ public final class EmergencyCheck {
 
   private boolean mayBeExtended(Region region, Attempt<?> use) {
     List<OnCall.Extend> possible =
-        onCall.extensions.stream()
-            .filter(it -> it.attempt().server().region() == region)
-            .filter(it -> OnCall.mayExtend(it.by().signIn().principal()))
-            .filter(it -> it.attempt().outcome().isYes() || !it.attempt().outcome().isDecided())
+        requestsIn(region)
             .filter(it -> it.attempt().beganMs() <= use.endedMs())
-            .filter(it -> !hasHealed(truth.of(region), it.attempt().endedMs(), use))
+            .filter(it -> !hasHealed(truth.of(region), takenByMs(it), use))
+            .filter(it -> !hasBeenCurrent(takenByMs(it), use))
             .toList();
     return possible.stream()
-        .anyMatch(one -> possible.stream().anyMatch(other -> mayCover(one, other, use.beganMs())));
+        .anyMatch(
+            first ->
+                possible.stream()
+                    .anyMatch(it -> mayPair(first, it) && use.beganMs() <= latestEndMs(first, it)));
   }
 
-  private static boolean mayCover(OnCall.Extend one, OnCall.Extend other, long timeMs) {
-    long forMs = Math.min(one.duration().toMillis(), other.duration().toMillis());
-    return !one.by().signIn().principal().equals(other.by().signIn().principal())
-        && timeMs <= Math.max(takenByMs(one), takenByMs(other)) + forMs + 2 * CLOCK_SLACK_MS;
+  /** Those that its witness may have taken, from people who have the right. */
+  private Stream<OnCall.Extend> requestsIn(Region region) {
+    return onCall.extensions.stream()
+        .filter(it -> it.attempt().server().region() == region && it.attempt().wasTakenUp())
+        .filter(it -> OnCall.mayExtend(it.by().signIn().principal()))
+        .filter(it -> it.attempt().outcome().isYes() || IN_DOUBT.contains(it.attempt().outcome()));
+  }
+
+  /** Any request between the two has used the first, or taken its place. */
+  private boolean mayPair(OnCall.Extend first, OnCall.Extend second) {
+    long secondMs = second.attempt().beganMs();
+    return !first.by().signIn().principal().equals(second.by().signIn().principal())
+        && second.attempt().outcome() != Outcome.DONE
+        && first.attempt().beganMs() <= takenByMs(second)
+        && (first.attempt().outcome() != Outcome.SAVED || secondMs <= takenByMs(first))
+        && requestsIn(second.attempt().server().region())
+            .map(OnCall.Extend::attempt)
+            .filter(it -> it.outcome().isYes())
+            .noneMatch(it -> takenByMs(first) < it.beganMs() && it.endedMs() < secondMs);
+  }
+
+  private static long latestEndMs(OnCall.Extend first, OnCall.Extend second) {
+    long forMs = Math.min(first.duration().toMillis(), second.duration().toMillis());
+    return takenByMs(second) + forMs + 2 * CLOCK_SLACK_MS;
   }
 
   private static long takenByMs(OnCall.Extend request) {
@@ -165,6 +228,12 @@ public final class EmergencyCheck {
 
   private static boolean hasHealed(Conditions conditions, long sinceMs, Attempt<?> use) {
     return conditions.confirming.lastHeldFor(HEAL_MS, use.beganMs()) - HEAL_MS > sinceMs;
+  }
+
+  /** A lease from before the cut may still be current just after it has begun. */
+  private boolean hasBeenCurrent(long sinceMs, Attempt<?> use) {
+    return servers.current(use.server()).lastHeldFor(0, use.beganMs() - 1)
+        > sinceMs + LAST_LEASE_MS;
   }
 
   private boolean isAtHome(Attempt<?> use, History.Mint mint) {

@@ -1,7 +1,9 @@
 package latchkey.simulation.check;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import latchkey.model.estate.Device;
@@ -105,6 +107,10 @@ final class Names {
    * mint then offers a spare standing name.
    */
   boolean mayOfferASpareName(History.Mint mint) {
+    return mayOfferASpareName(mint, new HashSet<>(Set.of(mint)));
+  }
+
+  private boolean mayOfferASpareName(History.Mint mint, Set<History.Mint> asking) {
     Attempt<MintedToken> asked = mint.attempt();
     return asked.value().user().equals(asked.value().standingUser())
         && history.mints.stream()
@@ -115,17 +121,34 @@ final class Names {
             .anyMatch(
                 it ->
                     it.signIn().serial() == mint.signIn().serial()
-                        ? mayHaveGivenASpareName(it) || mayHaveALoginThatIsNoLongerItsOwn(it, asked)
-                        : mayStillClaimItsName(it, asked)
-                            || loginsOf(it, asked).findAny().isPresent());
+                        ? mayHaveGivenASpareName(it, asked, asking)
+                            || mayHaveALoginThatIsNoLongerItsOwn(it, asked)
+                        : mayHoldThePlainName(it, asked));
   }
 
-  /** A sign-in keeps it. That mint's own name has been checked, if it got one. */
-  private static boolean mayHaveGivenASpareName(History.Mint mint) {
+  /** Another sign-in is in the way only by a token or a login under that very name. */
+  private boolean mayHoldThePlainName(History.Mint mint, Attempt<?> later) {
+    return (!gaveATaggedName(mint) && mayStillClaimItsName(mint, later))
+        || loginsOf(mint, later).anyMatch(Login::hasThePlainName);
+  }
+
+  /** A sign-in keeps it. One that overlaps the later mint needs a reason other than that mint. */
+  private boolean mayHaveGivenASpareName(
+      History.Mint mint, Attempt<?> later, Set<History.Mint> asking) {
     Attempt<MintedToken> asked = mint.attempt();
-    return asked.outcome().isYes()
-        ? !asked.value().user().equals(mint.signIn().principal())
-        : !asked.outcome().isDecided();
+    if (!gaveATaggedName(mint)) {
+      return !asked.outcome().isDecided();
+    }
+    String principal = mint.signIn().principal();
+    return asked.endedMs() < later.beganMs()
+        || retirements.mayLackThePlainName(principal, mint.device().name(), judge.views(asked))
+        || mayGoAroundAMissedShell(mint)
+        || (asking.add(mint) && mayOfferASpareName(mint, asking));
+  }
+
+  private static boolean gaveATaggedName(History.Mint mint) {
+    return mint.attempt().outcome().isYes()
+        && !mint.attempt().value().user().equals(mint.signIn().principal());
   }
 
   /** Twice the claim's length allows for the shard's clock. */

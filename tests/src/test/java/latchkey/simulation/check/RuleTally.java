@@ -10,6 +10,9 @@ import latchkey.simulation.world.Attempt;
 public final class RuleTally {
   public final Map<Enum<?>, Long> tested = new LinkedHashMap<>();
 
+  /**
+   * A device is told no for any outcome but silence, and each check says when a decision is owed.
+   */
   void deny(Enum<?> rule, Attempt<?> attempt) {
     if (attempt.outcome().isDecided()) {
       require(rule, !attempt.outcome().isYes(), attempt);

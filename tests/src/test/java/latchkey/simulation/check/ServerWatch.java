@@ -7,6 +7,7 @@ import static latchkey.simulation.Invariant.P9_NO_RESTART_LIFTS_A_MARK;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import latchkey.model.Standing;
 import latchkey.model.layout.Layout;
 import latchkey.server.Broker;
 import latchkey.simulation.Tally;
@@ -18,6 +19,7 @@ import latchkey.simulation.world.World;
 final class ServerWatch {
   /** One run of one server. */
   private static final class Watched {
+    final Timeline current = new Timeline();
     long run;
     long index;
 
@@ -53,8 +55,15 @@ final class ServerWatch {
     for (Server server : world.servers()) {
       if (!server.process().isDead()) {
         look(server);
+      } else {
+        current(server).set(nowMs, false);
       }
     }
+  }
+
+  /** When the server has said that it is current. */
+  Timeline current(Server server) {
+    return watched.get(server).current;
   }
 
   private void look(Server server) {
@@ -75,6 +84,7 @@ final class ServerWatch {
       tally.check(P7_NOTHING_IS_SERVED_PAST_THE_CEILING, !serves, state);
     }
     Watched known = watched.get(server);
+    known.current.set(nowMs, status.standing() == Standing.CURRENT);
     if (known.run != server.runs()) {
       known.run = server.runs();
       known.owedIndex = status.markIndex() < enforcedIndex[region] ? enforcedIndex[region] : 0;

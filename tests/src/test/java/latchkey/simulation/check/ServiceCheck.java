@@ -1,7 +1,6 @@
 package latchkey.simulation.check;
 
 import static latchkey.simulation.check.Conditions.CLOCK_SLACK_MS;
-import static latchkey.simulation.check.Conditions.HEAL_MS;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -10,6 +9,7 @@ import latchkey.model.estate.Edit;
 import latchkey.model.marks.Subject;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Change;
+import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Poller;
 import latchkey.simulation.world.World;
 
@@ -21,22 +21,26 @@ public final class ServiceCheck {
     IT_EXPIRES,
     A_REVOKED_ONE_OPENS_NOTHING,
     A_REVOKED_ONES_SHELL_IS_DENIED,
-    A_GOOD_ONE_WORKS_IN_PEACE
+    A_GOOD_ONE_IS_NOT_REFUSED
   }
 
+  private final Judge judge;
   private final World world;
   private final Truth truth;
   private final RuleTally tally;
 
-  ServiceCheck(World world, Truth truth, RuleTally tally) {
-    this.world = world;
-    this.truth = truth;
+  ServiceCheck(Judge judge, RuleTally tally) {
+    this.judge = judge;
+    world = judge.world();
+    truth = judge.truth();
     this.tally = tally;
   }
 
   void checkHistory(Poller poller) {
     for (Poller.Visit visit : poller.visits) {
       Attempt<?> login = visit.login();
+      judge.served(login, visit.box().record().region(), visit);
+      judge.ceiling(login, visit);
       if (!visit.isFromHome()) {
         tally.deny(Rule.IT_WORKS_ONLY_FROM_ITS_ADDRESSES, login);
       } else if (login.beganMs() > visit.password().expiresAtMs() + CLOCK_SLACK_MS) {
@@ -47,6 +51,9 @@ public final class ServiceCheck {
       checkMarks(Rule.A_REVOKED_ONE_OPENS_NOTHING, visit, login);
     }
     for (Poller.Command command : poller.commands) {
+      CommandCheck.checkAnswered(judge, command.attempt(), command);
+      judge.served(command.attempt(), command.visit().box().record().region(), command);
+      judge.ceiling(command.attempt(), command);
       checkMarks(Rule.A_REVOKED_ONES_SHELL_IS_DENIED, command.visit(), command.attempt());
       checkServed(command.visit(), command.attempt());
     }
@@ -61,11 +68,11 @@ public final class ServiceCheck {
   }
 
   private void checkServed(Poller.Visit visit, Attempt<?> attempt) {
-    if (truth.peace.heldThroughout(
-            attempt.sentMs() - HEAL_MS, attempt.endedMs() + Checker.SAMPLING_MS)
+    if (attempt.outcome().isDecided()
+        && attempt.outcome() != Outcome.STALE
         && giving(visit.password()).index() <= attempt.markIndex()
         && ending(visit.password()).stream().allMatch(it -> it.firstSentMs() > attempt.endedMs())) {
-      tally.require(Rule.A_GOOD_ONE_WORKS_IN_PEACE, attempt.outcome().isYes(), attempt);
+      tally.require(Rule.A_GOOD_ONE_IS_NOT_REFUSED, attempt.outcome().isYes(), attempt);
     }
   }
 

@@ -23,13 +23,13 @@ import tools.jackson.core.JacksonException;
  *
  * @param waitUs how long its {@code Retry-After} asks the client to wait
  */
-record Heard<T>(Answer answer, int status, String reason, @Nullable T reply, long waitUs) {
+public record Heard<T>(Answer answer, int status, String reason, @Nullable T reply, long waitUs) {
   /** An outcome that asks for no wait. */
   Heard(Answer answer, int status, String reason, @Nullable T reply) {
     this(answer, status, reason, reply, 0);
   }
 
-  static <T> Heard<T> from(Response response, Class<T> shape) {
+  public static <T> Heard<T> from(Response response, Class<T> shape) {
     int status = response.status();
     try {
       if (status == 200) {
@@ -48,7 +48,7 @@ record Heard<T>(Answer answer, int status, String reason, @Nullable T reply, lon
     }
   }
 
-  static <T> Heard<T> nothing(Throwable failure, Request request, long tookUs) {
+  public static <T> Heard<T> nothing(Throwable failure, Request request, long tookUs) {
     RuntimeException cause = Client.unwrap(failure);
     if (!(cause instanceof NoAnswerException silence)) {
       throw cause;
