@@ -3,15 +3,14 @@ package latchkey.linux;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An IP address as two numbers, with IPv4 mapped into IPv6. {@link Sockets#peer} uses one again and
- * again, so that an address can be looked up with no new object. A map's key must be a {@link
- * #copy}.
+ * again, so that an address can be looked up with no new object.
  */
 public final class Host {
   private static final long IPV4_MAPPED = 0xffffL << Integer.SIZE;
+  private static final long MIXER = 0x9e3779b97f4a7c15L;
 
   private long high;
   private long low;
@@ -29,11 +28,12 @@ public final class Host {
     return this;
   }
 
-  public Host copy() {
-    var copy = new Host();
-    copy.high = high;
-    copy.low = low;
-    return copy;
+  public long high() {
+    return high;
+  }
+
+  public long low() {
+    return low;
   }
 
   /** A mapped address comes out as IPv4. */
@@ -46,13 +46,9 @@ public final class Host {
     }
   }
 
-  @Override
-  public boolean equals(@Nullable Object other) {
-    return other instanceof Host it && high == it.high && low == it.low;
-  }
-
-  @Override
-  public int hashCode() {
-    return (int) (((high * 31 + low) * 0x9e3779b97f4a7c15L) >>> Integer.SIZE);
+  /** Its low bits depend on all of the address, so that neighbours do not cluster in a table. */
+  public static int hashOf(long high, long low) {
+    long mixed = (high * MIXER + low) * MIXER;
+    return (int) (((mixed ^ (mixed >>> Integer.SIZE)) * MIXER) >>> Integer.SIZE);
   }
 }

@@ -41,7 +41,10 @@ public final class Linux {
   private static final long ERRNO_OFFSET =
       Linker.Option.captureStateLayout().byteOffset(MemoryLayout.PathElement.groupElement("errno"));
 
-  private final MemorySegment state = Arena.ofAuto().allocate(Linker.Option.captureStateLayout());
+  private static final Class<?> SEGMENT_CLASS = MemorySegment.NULL.getClass();
+
+  private final MemorySegment captured =
+      Arena.ofAuto().allocate(Linker.Option.captureStateLayout());
 
   int call(Call call, long a) {
     return call(call, a, 0, 0, 0, 0);
@@ -53,6 +56,11 @@ public final class Linux {
 
   int call(Call call, long a, long b, long c, long d, long e) {
     long result;
+    // The call slices this segment, which leaves garbage unless the compiler knows its exact class.
+    MemorySegment state = captured;
+    if (state.getClass() != SEGMENT_CLASS) {
+      throw new AssertionError(state.getClass());
+    }
     try {
       result = (long) SYSCALL.invokeExact(state, call.number, a, b, c, d, e, 0L);
     } catch (Throwable impossible) {

@@ -14,6 +14,9 @@ final class Batch implements AutoCloseable {
   /** The first reply waits for this many reads and decisions: about a tenth of a millisecond. */
   private static final int MAX_SOCKETS = Ring.ENTRIES;
 
+  /** In a smaller batch, few replies could share a call, and a plain send costs less. */
+  private static final int FEWEST_FOR_THE_RING = 8;
+
   private final List<DeviceSocket> sockets = new ArrayList<>(MAX_SOCKETS);
   private final Ring ring = new Ring();
   private final ByteBuffer[] spaces =
@@ -39,10 +42,12 @@ final class Batch implements AutoCloseable {
     for (int i = 0; i < sockets.size(); i++) {
       sockets.get(i).decide(spaces[i]);
     }
-    for (int i = 0; i < sockets.size(); i++) {
-      sockets.get(i).addTo(ring);
+    if (sockets.size() >= FEWEST_FOR_THE_RING) {
+      for (int i = 0; i < sockets.size(); i++) {
+        sockets.get(i).addTo(ring);
+      }
+      ring.send();
     }
-    ring.send();
     for (int i = 0; i < sockets.size(); i++) {
       sockets.get(i).write();
     }

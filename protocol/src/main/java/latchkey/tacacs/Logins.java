@@ -53,24 +53,28 @@ final class Logins {
   /** Made at the first prompt, which most connections never have. A tree shrinks as they end. */
   private Map<Integer, Prompt> prompts = Collections.emptyMap();
 
+  /** The map's size, which every packet needs, though few need the map. */
+  private int openPrompts;
+
   Logins(Exchanges exchanges, Transport transport) {
     this.exchanges = exchanges;
     this.transport = transport;
   }
 
   int prompts() {
-    return prompts.size();
+    return openPrompts;
   }
 
   long promptBytes() {
-    return prompts.size() * PROMPT_BYTES;
+    return openPrompts * PROMPT_BYTES;
   }
 
   void dropPromptsDueBy(long monotonicMs) {
-    if (!prompts.isEmpty()) {
+    if (openPrompts > 0) {
       Predicate<Prompt> isDue = prompt -> prompt.expiresMs() <= monotonicMs;
       prompts.values().stream().filter(isDue).forEach(Prompt::end);
       prompts.values().removeIf(isDue);
+      openPrompts = prompts.size();
     }
   }
 
@@ -102,6 +106,7 @@ final class Logins {
       throw new MalformedPacketException("a packet is out of sequence");
     }
     Prompt prompt = prompts.remove(header.sessionId());
+    openPrompts = prompts.size();
     boolean passedOn = false;
     try {
       passedOn = resume(packet, client, prompt);
@@ -178,6 +183,7 @@ final class Logins {
               relayed.wantsAName = reply instanceof Verbatim it && it.is(Status.GET_USER);
               if (!relayed.wantsAName && !(reply instanceof Verbatim theirs && theirs.isPrompt())) {
                 prompts.remove(header.sessionId(), prompt);
+                openPrompts = prompts.size();
                 relayed.login.close();
               }
             },
@@ -191,6 +197,7 @@ final class Logins {
             asking, header.sequence() + 2, key, transport.monotonicMs() + PROMPT_MS, relayed);
     prompts = prompts.isEmpty() ? new TreeMap<>() : prompts;
     Prompt replaced = prompts.put(header.sessionId(), prompt);
+    openPrompts = prompts.size();
     if (replaced != null) {
       replaced.end();
     }

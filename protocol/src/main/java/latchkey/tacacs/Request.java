@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import latchkey.runtime.DeviceText;
 
 /**
@@ -197,10 +197,10 @@ public final class Request {
     return "";
   }
 
-  /** Whether each argument with this name has such a value. So it is if there is none. */
-  public boolean allOf(String name, Predicate<String> value) {
+  /** Whether the judge takes the value of each argument with this name, if there is any. */
+  public <T> boolean allOf(String name, T judge, BiPredicate<T, String> takes) {
     for (int field = CALLER_FIELDS; field < fields; field++) {
-      if (isNamed(field, name) && !value.test(valueOf(field, name))) {
+      if (isNamed(field, name) && !takes.test(judge, valueOf(field, name))) {
         return false;
       }
     }

@@ -26,6 +26,8 @@ final class Worker {
   /** As many as one poll serves, so that new and held connections get equal turns. */
   private static final int ACCEPTS_PER_TURN = 256;
 
+  private static final int STREAK_PER_ACCEPT = 2;
+
   /** One pass enforces every connection's time limits, so none needs a timer. */
   private static final long SWEEP_MS = 1000;
 
@@ -69,6 +71,7 @@ final class Worker {
   volatile boolean isToRefuse;
 
   private boolean isRefusing;
+  private long turns;
   private long sampleAtMs = monotonicMs();
 
   /** The gap counts from here, since the process may be paused before the turn ends. */
@@ -128,6 +131,7 @@ final class Worker {
       LockSupport.parkNanos(MILLISECONDS.toNanos(1));
       return;
     }
+    turns++;
     if (poller.pollDescriptors(lateTasks.isEmpty() ? MILLISECONDS.toMicros(sleepMs) : 0)) {
       // Or each door, with all who wait at it, would count as one among thousands of busy sockets.
       doors.forEach(Door::ready);
@@ -222,9 +226,13 @@ final class Worker {
   private final class Door implements Poller.Watcher {
     private final int listening;
 
-    /** How many are probably queued. An accept that finds none costs more than another poll. */
-    private int expected = 1;
+    /**
+     * How many it has taken since it was last found empty. An accept that finds none costs more
+     * than another poll, so it takes one in a turn until this shows that a queue stands.
+     */
+    private int streak;
 
+    private long lastTurn;
     private boolean isOpen;
 
     Door(int listening) {
@@ -233,12 +241,16 @@ final class Worker {
 
     @Override
     public void ready() {
+      streak = turns - lastTurn > 1 ? 0 : streak;
+      lastTurn = turns;
+      int most = Math.ceilDiv(ACCEPTS_PER_TURN, doors.size());
+      int expected = Math.clamp(streak / STREAK_PER_ACCEPT, 1, most);
       for (int taken = 0; isOpen && taken < expected; taken++) {
         int fd = sockets.accept(listening);
         if (fd >= 0) {
           take(fd, sockets.peer());
         } else if (fd != -Linux.ECONNABORTED) {
-          expected = Math.max(1, taken / 2);
+          streak = taken;
           if (fd != -Linux.EAGAIN && fd != -Linux.EINVAL) { // The second, while it refuses all.
             LOG.warn("TACACS+: no new connections for a second: {}", Linux.describe(-fd));
             watch(false);
@@ -246,7 +258,7 @@ final class Worker {
           return;
         }
       }
-      expected = Math.min(2 * expected, Math.ceilDiv(ACCEPTS_PER_TURN, doors.size()));
+      streak = Math.min(streak + expected, STREAK_PER_ACCEPT * most);
     }
 
     void watch(boolean wanted) {

@@ -1,11 +1,10 @@
 package latchkey.model.commands;
 
-import static java.util.stream.Collectors.joining;
-
+import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Spells a program's arguments as one line, in which each keeps its bounds. */
 public final class ArgumentLists {
@@ -21,10 +20,12 @@ public final class ArgumentLists {
   private ArgumentLists() {}
 
   public static String spell(List<String> arguments) {
-    return arguments.stream()
-        .map(it -> it.isEmpty() ? " " : it)
-        .map(it -> it.replace(INNER_SPACE, OTHER_CONTROL).replace(' ', INNER_SPACE))
-        .collect(joining(" "));
+    var spelt = new StringJoiner(" ");
+    for (String argument : arguments) {
+      String whole = argument.isEmpty() ? " " : argument;
+      spelt.add(whole.replace(INNER_SPACE, OTHER_CONTROL).replace(' ', INNER_SPACE));
+    }
+    return spelt.toString();
   }
 
   /** The same for a line as a person types it, with quotes around an argument that has spaces. */
@@ -48,14 +49,21 @@ public final class ArgumentLists {
   }
 
   static List<String> read(String spelt) {
-    return Stream.of(spelt.split(" "))
-        .filter(it -> !it.isEmpty())
-        .map(ArgumentLists::plain)
-        .toList();
+    var arguments = new ArrayList<String>();
+    for (int start = 0, end; start < spelt.length(); start = end + 1) {
+      int space = spelt.indexOf(' ', start);
+      end = space < 0 ? spelt.length() : space;
+      if (end > start) {
+        arguments.add(plain(spelt.substring(start, end)));
+      }
+    }
+    return arguments;
   }
 
   /** All their words, with single spaces. */
   static String flat(List<String> arguments) {
-    return String.join(" ", read(String.join(" ", arguments)));
+    String line = arguments.size() == 1 ? arguments.getFirst() : String.join(" ", arguments);
+    boolean hasSingleSpaces = !line.startsWith(" ") && !line.endsWith(" ") && !line.contains("  ");
+    return hasSingleSpaces ? plain(line) : String.join(" ", read(line));
   }
 }

@@ -31,7 +31,10 @@ final class Runs {
     private long left = 8L * Commands.MAX_LENGTH;
 
     private boolean affords(List<String> words) {
-      left -= PER_COMMAND + words.stream().mapToInt(word -> word.length() + 1).sum();
+      left -= PER_COMMAND;
+      for (int i = 0; i < words.size(); i++) {
+        left -= words.get(i).length() + 1;
+      }
       return left >= 0;
     }
   }

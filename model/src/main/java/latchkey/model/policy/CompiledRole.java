@@ -36,7 +36,8 @@ final class CompiledRole {
   private final int firstDeny;
   private final int firstFlawedDeny;
   private final int firstSigned;
-  private final BitSet denies;
+  private final boolean isVerbatim;
+  private final boolean[] denies;
   private final BitSet signed;
   private final BitSet slashed;
 
@@ -44,8 +45,11 @@ final class CompiledRole {
   CompiledRole(Role role, SortedMap<Integer, CommandPattern> sound) {
     this.role = role;
     patterns = new PatternSet(sound);
-    denies = denies(role, _ -> true);
-    firstDeny = first(denies);
+    isVerbatim = role.verbatim();
+    BitSet all = denies(role, _ -> true);
+    denies = new boolean[all.length()];
+    all.stream().forEach(index -> denies[index] = true);
+    firstDeny = first(all);
     firstFlawedDeny = first(denies(role, index -> !sound.containsKey(index)));
     List<Role.Rule> rules = role.rules();
     signed = denies(role, index -> isForWholeLines(rules.get(index), sound.get(index)));
@@ -59,6 +63,10 @@ final class CompiledRole {
 
   Role role() {
     return role;
+  }
+
+  boolean isVerbatim() {
+    return isVerbatim;
   }
 
   /** Notes the rule for the first part that is denied, or else for the last. */
@@ -160,7 +168,7 @@ final class CompiledRole {
   }
 
   private boolean denies(int index) {
-    return denies.get(index);
+    return index < denies.length && denies[index];
   }
 
   private static BitSet denies(Role role, IntPredicate among) {

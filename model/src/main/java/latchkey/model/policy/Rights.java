@@ -33,13 +33,16 @@ public final class Rights {
   /** What a role gets however much the roles before it took. */
   private static final long MIN_ROLE_WORK = 1_000_000;
 
-  private final List<CompiledRole> roles;
-  private final List<CompiledRole> vetoes;
+  private static final CompiledRole[] NO_ROLES = {};
+
+  // Arrays, since each further object on a command's way is another miss in the CPU's caches.
+  private final CompiledRole[] roles;
+  private final CompiledRole[] vetoes;
   private final PlatformProfile profile;
 
   Rights(List<CompiledRole> roles, List<CompiledRole> vetoes, PlatformProfile profile) {
-    this.roles = roles;
-    this.vetoes = vetoes;
+    this.roles = roles.toArray(NO_ROLES);
+    this.vetoes = vetoes.toArray(NO_ROLES);
     this.profile = profile;
   }
 
@@ -125,13 +128,13 @@ public final class Rights {
 
   /** The roles, highest privilege first. Never empty. */
   public List<Role> roles() {
-    return roles.stream().map(CompiledRole::role).toList();
+    return Stream.of(roles).map(CompiledRole::role).toList();
   }
 
   /** The same for a device that judges by itself: each begins with the vetoes of them all. */
   public List<Role> rolesUnderVetoes() {
     List<Role.Rule> all =
-        vetoes.stream().flatMap(it -> it.role().vetoes().stream()).distinct().toList();
+        Stream.of(vetoes).flatMap(it -> it.role().vetoes().stream()).distinct().toList();
     return all.isEmpty() ? roles() : roles().stream().map(it -> it.under(all)).toList();
   }
 
@@ -141,7 +144,7 @@ public final class Rights {
   }
 
   public int privilege() {
-    return roles.getFirst().role().privilege();
+    return roles[0].role().privilege();
   }
 
   /** What is added to the platform's replies: that of the first highest role that adds any. */
@@ -171,10 +174,10 @@ public final class Rights {
       return ruling(false, vetoing, hearing);
     }
     CompiledRole permitting = permitting(command, parts, hearing);
-    if (permitting == null && roles.size() > 1) {
-      return new Rights(roles.subList(0, 1), List.of(), profile).explain(command);
+    if (permitting == null && roles.length > 1) {
+      return new Rights(List.of(roles[0]), List.of(), profile).explain(command);
     }
-    return ruling(permitting != null, permitting != null ? permitting : roles.getFirst(), hearing);
+    return ruling(permitting != null, permitting != null ? permitting : roles[0], hearing);
   }
 
   private static Ruling ruling(boolean permit, CompiledRole by, Hearing hearing) {
@@ -187,7 +190,7 @@ public final class Rights {
 
   /** For a verbatim role the line is its own only part, and has no other spellings. */
   private boolean lets(CompiledRole role, CharSequence line, List<Part> parts, Hearing hearing) {
-    if (!role.role().verbatim()) {
+    if (!role.isVerbatim()) {
       return role.permits(line, parts, profile.grammar(), hearing);
     }
     return role.permits("", Commands.whole(line), profile.grammar(), hearing);
@@ -199,10 +202,10 @@ public final class Rights {
   }
 
   private @Nullable CompiledRole vetoing(CharSequence command, List<Part> parts, Hearing hearing) {
-    for (int i = 0; i < vetoes.size(); i++) {
+    for (int i = 0; i < vetoes.length; i++) {
       hearing.budget.raiseTo(MIN_ROLE_WORK);
-      if (!lets(vetoes.get(i), command, parts, hearing)) {
-        return vetoes.get(i);
+      if (!lets(vetoes[i], command, parts, hearing)) {
+        return vetoes[i];
       }
     }
     return null;
@@ -211,10 +214,10 @@ public final class Rights {
   /** The first role that permits the command. */
   private @Nullable CompiledRole permitting(
       CharSequence command, List<Part> parts, Hearing hearing) {
-    for (int i = 0; i < roles.size(); i++) {
+    for (int i = 0; i < roles.length; i++) {
       hearing.budget.raiseTo(MIN_ROLE_WORK);
-      if (lets(roles.get(i), command, parts, hearing)) {
-        return roles.get(i);
+      if (lets(roles[i], command, parts, hearing)) {
+        return roles[i];
       }
     }
     return null;

@@ -1,8 +1,6 @@
 package latchkey.server.device;
 
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
-import java.lang.ref.Reference;
-import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +19,7 @@ import latchkey.model.platforms.PlatformProfile;
 import latchkey.radius.Responder;
 import latchkey.runtime.Pauses;
 import latchkey.server.Broker;
+import latchkey.server.device.Editions.Edition;
 import latchkey.server.metrics.RequestMetrics;
 import org.jspecify.annotations.Nullable;
 
@@ -82,10 +81,10 @@ abstract sealed class Inventory<D extends KnownDevice> {
         PlatformProfile profile,
         Prefix address,
         List<byte[]> keys,
-        Reference<Estate> estate);
+        Edition edition);
   }
 
-  private record Found<D>(D device, Reference<Estate> estate) {}
+  private record Found<D>(D device, Edition edition) {}
 
   private static final int MAX_FOUND = 65_536;
 
@@ -97,11 +96,8 @@ abstract sealed class Inventory<D extends KnownDevice> {
   private final Complaints complaints;
   private final CounterDataPoint dropped;
 
-  /** Each of these was right once, and is checked again in each new estate. */
+  /** Each of these was right once, and is checked again in each new edition. */
   private final Map<InetAddress, Found<D>> found = new ConcurrentHashMap<>();
-
-  /** It is weak so that the devices of idle connections keep no old estate alive. */
-  private volatile Reference<Estate> latest = new WeakReference<>(Estate.EMPTY);
 
   private Inventory(
       String protocol,
@@ -120,29 +116,24 @@ abstract sealed class Inventory<D extends KnownDevice> {
 
   public @Nullable D at(InetAddress address) {
     Estate estate = broker.knowledge().estate();
+    Edition edition = port.editions().of(estate);
     Found<D> last = found.get(address);
-    if (last != null && last.estate().refersTo(estate)) {
+    if (last != null && last.edition().equals(edition)) {
       return last.device();
     }
-    Reference<Estate> weakly = latest;
-    if (!weakly.refersTo(estate)) {
-      weakly = new WeakReference<>(estate);
-      latest = weakly;
-    }
-    D device = find(estate, weakly, address, last == null ? null : last.device());
+    D device = find(estate, edition, address, last == null ? null : last.device());
     if (device == null) {
       found.remove(address);
     } else {
       if (found.size() >= MAX_FOUND) {
         found.clear();
       }
-      found.put(address, new Found<>(device, weakly));
+      found.put(address, new Found<>(device, edition));
     }
     return device;
   }
 
-  private @Nullable D find(
-      Estate estate, Reference<Estate> weakly, InetAddress address, @Nullable D last) {
+  private @Nullable D find(Estate estate, Edition edition, InetAddress address, @Nullable D last) {
     Prefix host = Prefix.of(address);
     Device device = estate.deviceAt(host);
     if (device == null) {
@@ -150,7 +141,7 @@ abstract sealed class Inventory<D extends KnownDevice> {
     }
     PlatformProfile profile = estate.platforms().of(device);
     if (last != null && last.isStill(device, profile)) {
-      last.foundAgainIn(weakly);
+      last.foundAgainIn(edition);
       return last;
     }
     List<byte[]> keys = broker.secretsOf(device);
@@ -158,7 +149,7 @@ abstract sealed class Inventory<D extends KnownDevice> {
       complaints.add(address, "this server's keyring does not open the secret of " + device.name());
       return null;
     }
-    return maker.make(port, device, profile, host, keys, weakly);
+    return maker.make(port, device, profile, host, keys, edition);
   }
 
   public List<byte[]> formerKeysAt(InetAddress address) {

@@ -1,6 +1,5 @@
 package latchkey.server.device;
 
-import java.lang.ref.Reference;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,13 +8,13 @@ import latchkey.model.Refusal;
 import latchkey.model.credentials.Token;
 import latchkey.model.estate.Account;
 import latchkey.model.estate.Device;
-import latchkey.model.estate.Estate;
 import latchkey.model.names.Abbreviations;
 import latchkey.model.names.LoginName;
 import latchkey.model.platforms.PlatformProfile;
 import latchkey.server.Broker;
 import latchkey.server.Intake;
 import latchkey.server.decide.Asker;
+import latchkey.server.device.Editions.Edition;
 import latchkey.server.login.Logins;
 import latchkey.server.metrics.RequestMetrics;
 import latchkey.store.tokens.Redemption;
@@ -72,7 +71,7 @@ abstract sealed class KnownDevice permits TacacsDevice, RadiusDevice {
     return device.equals(record) && profile.equals(itsProfile);
   }
 
-  void foundAgainIn(Reference<Estate> estate) {}
+  void foundAgainIn(Edition edition) {}
 
   Asker asker(String user, String port, String remoteAddress, boolean overRadius) {
     return Asker.of(

@@ -12,6 +12,7 @@ record Port(
     RequestMetrics metrics,
     Replies replies,
     Map<String, UpstreamServers> upstreams,
+    Editions editions,
     Shells shells,
     Map<Executor, Clerk> clerks,
     Symptoms symptoms) {
@@ -21,6 +22,7 @@ record Port(
         metrics,
         new Replies(broker.settings().loginLifetime()),
         new ConcurrentHashMap<>(),
+        new Editions(),
         new Shells(),
         new ConcurrentHashMap<>(),
         new Symptoms(broker.audit()));

@@ -2,25 +2,23 @@ package latchkey.server.device;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import latchkey.model.Prefix;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.commands.ArgumentLists;
 import latchkey.model.estate.Device;
-import latchkey.model.estate.Estate;
 import latchkey.model.platforms.PlatformProfile;
 import latchkey.model.platforms.Wording;
 import latchkey.model.policy.Rights;
 import latchkey.server.Intake;
 import latchkey.server.decide.Asker;
 import latchkey.server.decide.Authorization;
+import latchkey.server.device.Editions.Edition;
 import latchkey.server.login.Logins;
 import latchkey.tacacs.AuthenticationReply;
 import latchkey.tacacs.AuthenticationReply.Status;
@@ -43,14 +41,14 @@ final class TacacsDevice extends KnownDevice implements Client {
 
   private final Port port;
   private final Wording wording;
-  private final Predicate<String> isAShell;
+  private final boolean mayAskAboutCommands;
   private final @Nullable UpstreamRelay relay;
 
   /** During a rotation, the device under each of its keys. */
   private final List<TacacsDevice> underOneKey;
 
-  /** The last estate that was found to have this record at this address. */
-  private volatile Reference<Estate> foundIn;
+  /** The last edition that was found to have this record at this address. */
+  private volatile Edition foundIn;
 
   TacacsDevice(
       Port port,
@@ -58,11 +56,11 @@ final class TacacsDevice extends KnownDevice implements Client {
       PlatformProfile profile,
       Prefix address,
       List<byte[]> keys,
-      Reference<Estate> foundIn) {
+      Edition foundIn) {
     super(port, device, profile, address, keys);
     this.port = port;
     this.wording = profile.wording();
-    isAShell = wording::authorizes;
+    mayAskAboutCommands = device.platform().mayAskAboutCommands();
     this.foundIn = foundIn;
     relay =
         device.hasAnUpstream()
@@ -78,7 +76,7 @@ final class TacacsDevice extends KnownDevice implements Client {
     super(same, key);
     port = same.port;
     wording = same.wording;
-    isAShell = same.isAShell;
+    mayAskAboutCommands = same.mayAskAboutCommands;
     underOneKey = List.of();
     foundIn = same.foundIn;
     relay =
@@ -101,13 +99,13 @@ final class TacacsDevice extends KnownDevice implements Client {
   }
 
   @Override
-  void foundAgainIn(Reference<Estate> estate) {
-    foundIn = estate;
+  void foundAgainIn(Edition edition) {
+    foundIn = edition;
   }
 
   @Override
   public boolean isCurrent() {
-    return foundIn.refersTo(broker.knowledge().estate());
+    return foundIn.equals(port.editions().of(broker.knowledge().estate()));
   }
 
   @Override
@@ -174,10 +172,11 @@ final class TacacsDevice extends KnownDevice implements Client {
 
   /** Why no policy could permit this; or null. */
   @Nullable String objectionTo(Request request) {
-    if (!wording.authorizes(request.first("service")) || !request.allOf("service", isAShell)) {
+    if (!wording.authorizes(request.first("service"))
+        || !request.allOf("service", wording, Wording::authorizes)) {
       return "Only shells and their commands are authorized.";
     }
-    return request.command().isEmpty() || device.platform().mayAskAboutCommands()
+    return request.command().isEmpty() || mayAskAboutCommands
         ? null
         : "This device's platform has 'line: unasked', but it asks about commands.";
   }

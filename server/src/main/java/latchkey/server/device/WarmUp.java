@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
@@ -131,7 +130,7 @@ public final class WarmUp implements Clients {
         Platforms.SHIPPED.of(device),
         device.prefix(),
         List.of(key),
-        new WeakReference<>(broker.knowledge().estate()));
+        unseen.editions().of(broker.knowledge().estate()));
   }
 
   @Override

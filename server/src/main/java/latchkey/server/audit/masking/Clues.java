@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import latchkey.model.commands.FixedPattern;
-import latchkey.model.commands.FixedPattern.State;
 
 /**
  * Tells in one pass over a text's bytes whether any rule could find a secret in it, on any
@@ -46,13 +45,13 @@ final class Clues {
   private Clues() {}
 
   static boolean areIn(byte[] text, int from, int to) {
-    State clue = ANY.start().after(' ');
+    int clue = ANY.after(ANY.start(), ' ');
     boolean hasAPasswordsShape = false;
     int kinds = 0;
     int word = from;
-    for (int at = from; at <= to && !clue.matches(); at++) {
+    for (int at = from; at <= to && !FixedPattern.isAMatch(clue); at++) {
       int letter = at < to ? text[at] & 0xff : ' ';
-      clue = at < to ? clue.after(letter) : clue;
+      clue = at < to ? ANY.after(clue, letter) : clue;
       int kind = PasswordShape.kindOf(letter);
       kinds |= kind;
       if (kind == 0) {
@@ -63,7 +62,7 @@ final class Clues {
         word = at + 1;
       }
     }
-    return clue.matches()
+    return FixedPattern.isAMatch(clue)
         || MistypedPassword.CLUE.matches(text, from, to)
         || (hasAPasswordsShape && ScriptArguments.CLUE.starts(text, from, to));
   }

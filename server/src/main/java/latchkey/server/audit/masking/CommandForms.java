@@ -177,7 +177,9 @@ final class CommandForms {
     Joined joined = null;
     for (int at = 0; at < command.size(); at = settled.nextClearBit(at + 1)) {
       String first = withPaths ? command.name(at) : command.word(at);
-      for (Form form : forms.getOrDefault(first, List.of())) {
+      List<Form> known = forms.getOrDefault(first, List.of());
+      for (int i = 0; i < known.size(); i++) {
+        Form form = known.get(i);
         if (!form.mayGoOnWith(command.word(at + 1))) {
           continue;
         }

@@ -99,7 +99,7 @@ final class EmbeddedSecrets {
   }
 
   private void hideValuesAndHashes() {
-    FixedPattern.State state = BEFORE_A_VALUE.start().after(' ');
+    int state = BEFORE_A_VALUE.after(BEFORE_A_VALUE.start(), ' ');
     int stretch = 0;
     int stretchEnd = 0;
     boolean isAShellsWord = false;
@@ -112,8 +112,8 @@ final class EmbeddedSecrets {
         // Where signs are signs, each word is a stretch of its own.
         isAShellsWord = wordEnd >= 0 && text.indexOf(' ', at + 1, stretchEnd) < 0;
       }
-      state = state.after(text.charAt(at));
-      if (state.matches() && at >= lastEnd) {
+      state = BEFORE_A_VALUE.after(state, text.charAt(at));
+      if (FixedPattern.isAMatch(state) && at >= lastEnd) {
         int searched = Math.max(stretch, lastEnd);
         int end =
             text.charAt(at) == '$'

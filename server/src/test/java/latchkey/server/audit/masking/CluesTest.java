@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import latchkey.model.Shipped;
-import latchkey.model.commands.FixedPattern.State;
+import latchkey.model.commands.FixedPattern;
 import latchkey.server.audit.Redaction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,7 +82,7 @@ class CluesTest {
   /** States are never dropped, and each takes about a kilobyte. */
   @Test
   void noTextsCanMakeManyStates() {
-    var seen = new HashSet<State>(List.of(Clues.ANY.start()));
+    var seen = new HashSet<Integer>(List.of(Clues.ANY.start()));
     var left = new ArrayDeque<>(seen);
     var letters = new ArrayList<Integer>();
     for (int letter = '\t'; letter <= 128; letter++) {
@@ -91,10 +91,10 @@ class CluesTest {
       }
     }
     while (!left.isEmpty()) {
-      State state = left.remove();
+      int state = left.remove();
       letters.stream()
-          .map(state::after)
-          .filter(it -> seen.add(it) && !it.matches())
+          .map(letter -> Clues.ANY.after(state, letter))
+          .filter(it -> seen.add(it) && !FixedPattern.isAMatch(it))
           .forEach(left::add);
       assertThat(seen.size()).isLessThan(5000);
     }
