@@ -56,6 +56,7 @@ import latchkey.server.snapshot.Neighbours;
 import latchkey.server.snapshot.Rewrites;
 import latchkey.server.snapshot.Seal;
 import latchkey.server.snapshot.Snapshots;
+import latchkey.tacacs.Threads;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,9 +65,6 @@ import org.slf4j.LoggerFactory;
 public final class ServerNode {
   private static final Logger LOG = LoggerFactory.getLogger(ServerNode.class);
   private static final int CPUS = Runtime.getRuntime().availableProcessors();
-
-  /** With one for each CPU they wait for CPUs six times as long; see journal/device-threads.md. */
-  private static final int DEVICE_THREADS = Math.clamp(CPUS * 3L / 4, Math.min(CPUS, 2), 8);
 
   private static final Duration SNAPSHOT_PATIENCE = Duration.ofSeconds(10);
 
@@ -362,6 +360,6 @@ public final class ServerNode {
         node.resolve(config.radius()),
         config.radiusAccounting().map(node::resolve).orElse(null),
         isBalancer,
-        options.threads() > 0 ? options.threads() : DEVICE_THREADS);
+        options.threads() > 0 ? Threads.exactly(options.threads()) : Threads.forCpus(CPUS));
   }
 }

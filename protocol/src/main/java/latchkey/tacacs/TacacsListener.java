@@ -14,9 +14,10 @@ import latchkey.linux.Sockets.Option;
 /**
  * A TCP port, and the threads that serve it.
  *
- * <p>Each thread has listening sockets of its own, and the kernel deals connections among them.
- * Their queues add up when every device turns to this server at once. A queue that overflowed would
- * leave some devices retrying until they timed out, while later ones were served.
+ * <p>Each usual thread has listening sockets of its own, and the kernel deals connections among
+ * them. Their queues add up when every device turns to this server at once. A queue that overflowed
+ * would leave some devices retrying until they timed out, while later ones were served. A {@link
+ * Threads spare thread} has none, and takes from the queue of a thread that calls it.
  */
 public final class TacacsListener implements AutoCloseable {
   /** The usual net.core.somaxconn, which caps each queue. */
@@ -24,7 +25,9 @@ public final class TacacsListener implements AutoCloseable {
 
   private static final int QUEUED_CONNECTIONS = 65_536;
 
+  /** The spare ones are first, so that they stop before a listening socket is closed. */
   private final List<Worker> workers;
+
   private final List<Integer> listening;
   private final Sockets sockets;
   private final int port;
@@ -43,7 +46,7 @@ public final class TacacsListener implements AutoCloseable {
    * @param maxOfOne the connections that one sender may hold, unless it is a balancer
    */
   public static TacacsListener open(
-      InetSocketAddress address, Clients clients, Quota quota, int maxOfOne, int threads)
+      InetSocketAddress address, Clients clients, Quota quota, int maxOfOne, Threads threads)
       throws IOException {
     return open(address, clients, quota, maxOfOne, threads, Runtime.getRuntime().maxMemory() / 8);
   }
@@ -56,30 +59,34 @@ public final class TacacsListener implements AutoCloseable {
       Clients clients,
       Quota quota,
       int maxOfOne,
-      int threads,
+      Threads threads,
       long maxHeldBytes)
       throws IOException {
-    var admission = new Admission(clients, quota, maxOfOne, threads);
+    var admission = new Admission(clients, quota, maxOfOne, threads.all());
     var sockets = new Sockets();
     var opened = new ArrayList<Integer>();
     var workers = new ArrayList<Worker>();
-    int each = Math.ceilDiv(QUEUED_CONNECTIONS, QUEUE_LENGTH * threads);
+    int each = Math.ceilDiv(QUEUED_CONNECTIONS, QUEUE_LENGTH * threads.usual());
     try {
       InetAddress host = sockets.widened(address.getAddress());
       int port = address.getPort();
-      for (int i = 0; i < threads * each; i++) {
+      for (int i = 0; i < threads.usual() * each; i++) {
         opened.add(Linux.checked("socket", sockets.open(Sockets.Type.TCP, host)));
         port = listen(sockets, opened.getLast(), new InetSocketAddress(host, port), i == 0);
       }
-      for (int i = 0; i < threads; i++) {
-        List<Integer> own = opened.subList(i * each, (i + 1) * each);
+      long bytesEach = maxHeldBytes / threads.all();
+      for (int i = 0; i < threads.all(); i++) {
+        int nth = i - threads.spare();
+        List<Integer> own = nth < 0 ? List.of() : opened.subList(nth * each, (nth + 1) * each);
+        List<Worker> spare = List.copyOf(workers.subList(0, nth < 0 ? 0 : threads.spare()));
         workers.add(
-            new Worker("tacacs-" + i, own, clients, admission.ofThread(i), maxHeldBytes / threads));
+            new Worker("tacacs-" + i, own, spare, clients, admission.ofThread(i), bytesEach));
       }
       return new TacacsListener(workers, opened, sockets, port);
     } catch (UncheckedIOException e) {
       workers.forEach(Worker::stop); // each closes its own sockets
-      opened.stream().skip((long) workers.size() * each).forEach(sockets::close);
+      long withDoors = Math.max(0, workers.size() - threads.spare());
+      opened.stream().skip(withDoors * each).forEach(sockets::close);
       throw e.getCause();
     }
   }

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import latchkey.linux.Host;
@@ -27,6 +28,11 @@ final class Worker {
   private static final int ACCEPTS_PER_TURN = 256;
 
   private static final int STREAK_PER_ACCEPT = 2;
+
+  /** Those in the queue have then waited for about a millisecond. */
+  private static final int STREAK_THAT_CALLS_HELP = 16;
+
+  private static final int NOWHERE = -1;
 
   /** One pass enforces every connection's time limits, so none needs a timer. */
   private static final long SWEEP_MS = 1000;
@@ -59,6 +65,11 @@ final class Worker {
   final Holdings<DeviceSocket> holdings;
   private final HeadStart headStart;
   private final List<Door> doors;
+  private final List<Worker> helpers;
+
+  /** The listening socket of another thread's that this one is to empty. */
+  private final AtomicInteger helpsAt = new AtomicInteger(NOWHERE);
+
   private final PollingThread thread;
   private final Deque<DeviceSocket> spareSockets = new ArrayDeque<>();
 
@@ -86,10 +97,12 @@ final class Worker {
   Worker(
       String name,
       List<Integer> listening,
+      List<Worker> helpers,
       Clients clients,
       Admission.Tally admission,
       long maxHeldBytes) {
     this.doors = listening.stream().map(Door::new).toList();
+    this.helpers = helpers;
     this.clients = clients;
     this.deadlines = new Deadlines(clients::pauses, clients::hasALease);
     this.headStart = new HeadStart(clients::pauses, clients::hasALease);
@@ -132,9 +145,14 @@ final class Worker {
       return;
     }
     turns++;
-    if (poller.pollDescriptors(lateTasks.isEmpty() ? MILLISECONDS.toMicros(sleepMs) : 0)) {
+    int helped = helpsAt.get();
+    boolean isIdle = lateTasks.isEmpty() && helped == NOWHERE;
+    if (poller.pollDescriptors(isIdle ? MILLISECONDS.toMicros(sleepMs) : 0)) {
       // Or each door, with all who wait at it, would count as one among thousands of busy sockets.
-      doors.forEach(Door::ready);
+      doors.forEach(Door::takeMost);
+    }
+    if (helped != NOWHERE && accept(helped, Batch.MAX_SOCKETS) != 0) {
+      helpsAt.set(NOWHERE);
     }
     batch.serve();
     if (longestWaitMs >= 0) {
@@ -192,6 +210,19 @@ final class Worker {
     return waitedMs;
   }
 
+  /** Takes so many connections and gives 0, or else gives the error that ended it. */
+  private int accept(int listening, int count) {
+    for (int taken = 0; taken < count; taken++) {
+      int fd = sockets.accept(listening);
+      if (fd >= 0) {
+        take(fd, sockets.peer());
+      } else if (fd != -Linux.ECONNABORTED) {
+        return -fd;
+      }
+    }
+    return 0;
+  }
+
   /** The request has mostly come already, and is then answered without ever joining the poll. */
   private void take(int fd, Host peer) {
     Sender sender = admission.admit(peer);
@@ -242,23 +273,42 @@ final class Worker {
     @Override
     public void ready() {
       streak = turns - lastTurn > 1 ? 0 : streak;
+      take(Math.clamp(streak / STREAK_PER_ACCEPT, 1, most()));
+    }
+
+    void takeMost() {
+      take(most());
+    }
+
+    private int most() {
+      return Math.ceilDiv(ACCEPTS_PER_TURN, doors.size());
+    }
+
+    private void take(int expected) {
       lastTurn = turns;
-      int most = Math.ceilDiv(ACCEPTS_PER_TURN, doors.size());
-      int expected = Math.clamp(streak / STREAK_PER_ACCEPT, 1, most);
-      for (int taken = 0; isOpen && taken < expected; taken++) {
-        int fd = sockets.accept(listening);
-        if (fd >= 0) {
-          take(fd, sockets.peer());
-        } else if (fd != -Linux.ECONNABORTED) {
-          streak = taken;
-          if (fd != -Linux.EAGAIN && fd != -Linux.EINVAL) { // The second, while it refuses all.
-            LOG.warn("TACACS+: no new connections for a second: {}", Linux.describe(-fd));
-            watch(false);
-          }
+      int error = isOpen ? accept(listening, expected) : Linux.EAGAIN;
+      if (error == 0) {
+        streak = Math.min(streak + expected, STREAK_PER_ACCEPT * most());
+        if (streak >= STREAK_THAT_CALLS_HELP) {
+          callHelp();
+        }
+        return;
+      }
+      streak = expected / 2;
+      if (error != Linux.EAGAIN && error != Linux.EINVAL) { // The second, while it refuses all.
+        LOG.warn("TACACS+: no new connections for a second: {}", Linux.describe(error));
+        watch(false);
+      }
+    }
+
+    private void callHelp() {
+      for (int i = 0; i < helpers.size(); i++) {
+        Worker helper = helpers.get(i);
+        if (helper.helpsAt.get() == NOWHERE && helper.helpsAt.compareAndSet(NOWHERE, listening)) {
+          helper.wake();
           return;
         }
       }
-      streak = Math.min(streak + expected, STREAK_PER_ACCEPT * most);
     }
 
     void watch(boolean wanted) {

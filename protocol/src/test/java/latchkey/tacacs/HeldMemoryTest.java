@@ -56,7 +56,8 @@ class HeldMemoryTest {
   private static void assertClosedForItsMemory(byte[] sent) throws IOException {
     var device = new FakeDevice();
     try (var listener =
-            TacacsListener.open(new InetSocketAddress(LOOPBACK, 0), device, () -> 8, 2, 1, 5000);
+            TacacsListener.open(
+                new InetSocketAddress(LOOPBACK, 0), device, () -> 8, 2, Threads.exactly(1), 5000);
         var socket = new Socket(LOOPBACK, listener.port(), ADDRESS, 0)) {
       socket.setSoTimeout(30_000);
       socket.getOutputStream().write(sent);

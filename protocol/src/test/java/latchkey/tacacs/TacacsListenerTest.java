@@ -18,7 +18,9 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import latchkey.runtime.Patience;
@@ -37,7 +39,7 @@ class TacacsListenerTest {
           device,
           () -> MAX_CONNECTIONS,
           1,
-          1);
+          Threads.exactly(1));
 
   TacacsListenerTest() throws IOException {}
 
@@ -67,6 +69,57 @@ class TacacsListenerTest {
   }
 
   @Test
+  void aSpareThreadServesOnlyWhileConnectionsQueue() throws Exception {
+    var sockets = new ArrayList<Socket>();
+    var allQueued = new CompletableFuture<Void>();
+    var helped = new CompletableFuture<Void>();
+    Set<Thread> threads = ConcurrentHashMap.newKeySet();
+    device.decision =
+        () -> {
+          threads.add(Thread.currentThread());
+          return CompletableFuture.completedFuture(PERMIT);
+        };
+    var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    int queued = 1600; // A hundred for each listening socket.
+    int most = 2 * queued;
+    try (var port = TacacsListener.open(anyPort, device, () -> most, most, new Threads(1, 1))) {
+      for (int i = 0; i < 50; i++) {
+        try (var socket = new Socket(anyPort.getAddress(), port.port(), ADDRESS, 0)) {
+          socket.getOutputStream().write(opening(SHOW, 1, false));
+          assertThat(lastReply(socket)).isEqualTo(PERMIT);
+        }
+      }
+      assertThat(threads).hasSize(1);
+
+      var asked = new AtomicInteger();
+      device.decision =
+          () -> {
+            allQueued.join();
+            if (!threads.contains(Thread.currentThread())) {
+              helped.complete(null);
+            } else if (asked.incrementAndGet() == queued / 2) {
+              helped.join();
+            }
+            return CompletableFuture.completedFuture(PERMIT);
+          };
+      for (int i = 0; i < queued; i++) {
+        sockets.add(new Socket(anyPort.getAddress(), port.port(), ADDRESS, 0));
+        sockets.getLast().getOutputStream().write(opening(SHOW, 1, false));
+      }
+      allQueued.complete(null);
+
+      for (Socket socket : sockets) {
+        assertThat(lastReply(socket)).isEqualTo(PERMIT);
+      }
+      assertThat(helped).isDone();
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
   void newConnectionsTakeTurnsWithThousandsOfBusyHeldOnes() throws Exception {
     int held = 2048;
     int fresh = 200;
@@ -76,7 +129,8 @@ class TacacsListenerTest {
     var asked = new AtomicInteger();
     var recordsByTheLastCommand = new CompletableFuture<Integer>();
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    try (var large = TacacsListener.open(anyPort, device, () -> 2 * held, 2 * held, 1)) {
+    try (var large =
+        TacacsListener.open(anyPort, device, () -> 2 * held, 2 * held, Threads.exactly(1))) {
       for (int i = 0; i <= held; i++) {
         sockets.add(new Socket(anyPort.getAddress(), large.port(), ADDRESS, 0));
         ask(sockets.getLast(), opening(SHOW, 1, true));
@@ -320,7 +374,7 @@ class TacacsListenerTest {
     listener.close();
     var owed = new CompletableFuture<AuthorizationReply>();
     var asked = new CompletableFuture<Void>();
-    try (var fixed = TacacsListener.open(address, device, () -> 64, 16, 3);
+    try (var fixed = TacacsListener.open(address, device, () -> 64, 16, new Threads(3, 1));
         Socket idle = connect(ADDRESS);
         Socket waiting = connect(ADDRESS)) {
       assertThat(ask(idle, opening(SHOW, 1, true))).isEqualTo(PERMIT);
@@ -355,7 +409,8 @@ class TacacsListenerTest {
   void aSecondServerCannotShareThePort() {
     var taken = new InetSocketAddress(InetAddress.getLoopbackAddress(), listener.port());
     assertThatIOException()
-        .isThrownBy(() -> TacacsListener.open(taken, device, () -> MAX_CONNECTIONS, 1, 2))
+        .isThrownBy(
+            () -> TacacsListener.open(taken, device, () -> MAX_CONNECTIONS, 1, new Threads(2, 1)))
         .withMessageContaining("address already in use");
   }
 
@@ -363,7 +418,8 @@ class TacacsListenerTest {
   void everyThreadAnswersOnAWildcardAddressAndNoneAfterTheClose() throws Exception {
     int port;
     try (var wide =
-        TacacsListener.open(new InetSocketAddress("0.0.0.0", 0), device, () -> 64, 16, 3)) {
+        TacacsListener.open(
+            new InetSocketAddress("0.0.0.0", 0), device, () -> 64, 16, new Threads(3, 1))) {
       port = wide.port();
       for (int id = 0; id < 50; id++) {
         try (var socket = new Socket(InetAddress.getLoopbackAddress(), port, ADDRESS, 0)) {

@@ -12,6 +12,7 @@ import latchkey.radius.Responder;
 import latchkey.server.Broker;
 import latchkey.server.metrics.RequestMetrics;
 import latchkey.tacacs.TacacsListener;
+import latchkey.tacacs.Threads;
 import org.jspecify.annotations.Nullable;
 
 /** A server's TACACS+ and RADIUS ports, and the threads that serve them. */
@@ -20,14 +21,15 @@ public final class DevicePorts implements AutoCloseable {
    * @param radius takes logins and accounting
    * @param radiusAccounting a second port, for devices that cannot send both to one
    * @param balancers the senders that may name a device other than themselves
-   * @param threads for TACACS+; each RADIUS port has half as many more, and at least one
+   * @param threads for TACACS+; each RADIUS port has half as many as the usual ones, and at least
+   *     one
    */
   public record Options(
       InetSocketAddress tacacs,
       InetSocketAddress radius,
       @Nullable InetSocketAddress radiusAccounting,
       Predicate<InetAddress> balancers,
-      int threads) {}
+      Threads threads) {}
 
   private final TacacsListener tacacs;
   private final RequestMetrics metrics;
@@ -60,12 +62,12 @@ public final class DevicePorts implements AutoCloseable {
       ports.bindRadius(
           options.radius(),
           new Responder(clients, Responder.Port.AUTHENTICATION_AND_ACCOUNTING),
-          options.threads() / 2);
+          options.threads().usual() / 2);
       if (options.radiusAccounting() != null) {
         ports.bindRadius(
             options.radiusAccounting(),
             new Responder(clients, Responder.Port.ACCOUNTING),
-            options.threads() / 2);
+            options.threads().usual() / 2);
       }
       broker.pressure().watch(ports.tacacs::backlogMs);
       ports.radius.forEach(port -> broker.pressure().watch(port::backlogMs));

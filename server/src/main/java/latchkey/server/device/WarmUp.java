@@ -34,6 +34,7 @@ import latchkey.tacacs.Clients;
 import latchkey.tacacs.Header;
 import latchkey.tacacs.Packet;
 import latchkey.tacacs.TacacsListener;
+import latchkey.tacacs.Threads;
 import latchkey.wire.Bytes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -104,7 +105,8 @@ public final class WarmUp implements Clients {
     PolicyWarmUp.start(broker.whenOpen(), () -> broker.view().estate().policy());
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try (TacacsListener listener =
-        TacacsListener.open(anyPort, warmUp, () -> Integer.MAX_VALUE, Integer.MAX_VALUE, 1)) {
+        TacacsListener.open(
+            anyPort, warmUp, () -> Integer.MAX_VALUE, Integer.MAX_VALUE, Threads.exactly(1))) {
       var port = new InetSocketAddress(anyPort.getAddress(), listener.port());
       broker.whenOpenOrStalledFor(STALL_MS).join();
       int alone = warmUp.playAlone(port);
