@@ -56,7 +56,12 @@ public final class Neighbours {
     try {
       long reach = Span.reachOf(Span.allIn(new Folder(own)).keySet());
       Base newest = null;
+      boolean hasChains = Files.exists(own.resolve(ChainsFile.NAME));
       for (Path folder : folders(MOST_ASKED)) {
+        if (!hasChains && Files.exists(folder.resolve(ChainsFile.NAME))) {
+          link(folder, ChainsFile.NAME);
+          hasChains = true;
+        }
         for (Span span : spansIn(folder, "base-")) {
           if (span.through() > (newest == null ? reach : newest.span().through())) {
             newest = new Base(folder, span);
@@ -97,7 +102,6 @@ public final class Neighbours {
         link(base.folder(), span.name());
       }
     }
-    link(base.folder(), ChainsFile.NAME);
     LOG.info("borrowed {} from {}", base.span().name(), base.folder());
   }
 

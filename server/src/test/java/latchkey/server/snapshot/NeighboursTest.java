@@ -15,6 +15,7 @@ import latchkey.feed.Mirror;
 import latchkey.feed.Patch;
 import latchkey.feed.RandomDeltas;
 import latchkey.feed.View;
+import latchkey.model.Digest;
 import latchkey.model.credentials.Keyring;
 import latchkey.wire.Level;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,19 @@ class NeighboursTest {
     for (String id : List.of("west-server-0", "west-server-1", "west-server-2")) {
       assertThat(folderOf(id).list()).isEmpty();
     }
+  }
+
+  @Test
+  void checkedCertificatesAreBorrowedWithNoBase() throws IOException {
+    write("west-server-1", HISTORY);
+    var chains = new ChainsFile(folderOf("west-server-1"), SEAL);
+    chains.add(new Digest(1, 2));
+    chains.writeIfChanged();
+
+    Snapshots snapshots = start("west-server-0");
+    snapshots.restore();
+
+    assertThat(snapshots.checkedChains().contains(new Digest(1, 2))).isTrue();
   }
 
   @Test
