@@ -11,6 +11,7 @@ import latchkey.drill.load.client.Accounts;
 import latchkey.drill.load.client.Accounts.Holder;
 import latchkey.drill.load.client.Admin;
 import latchkey.drill.load.client.SignIns;
+import latchkey.drill.load.plan.Part;
 import latchkey.drill.load.plan.Stage;
 import latchkey.drill.workload.Workload;
 
@@ -37,8 +38,18 @@ final class Preparation {
 
   /** Stops the stage's thread once all is done. */
   void start() {
-    int standing = stage.plan().part().shareOf(stage.plan().workload().fleet().standingMarks());
-    signIns.prepare(ENGINEER_TIME_US, () -> firstMarks(standing));
+    signIns.prepare(ENGINEER_TIME_US, () -> firstMarks(ownMarks()));
+  }
+
+  /**
+   * Each part writes one, and the first part the rest. The directory takes large batches in turn,
+   * and would refuse some of a dozen writers'.
+   */
+  private int ownMarks() {
+    Part part = stage.plan().part();
+    int all = stage.plan().workload().fleet().standingMarks();
+    int others = Math.min(all, part.count()) - 1;
+    return part.number() == 1 ? all - Math.max(0, others) : Math.min(1, part.shareOf(all));
   }
 
   /** The real sign-ins among the standing marks. */
