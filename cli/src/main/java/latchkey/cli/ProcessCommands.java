@@ -28,7 +28,6 @@ final class ProcessCommands {
     @Override
     public Integer call() throws IOException, InterruptedException {
       LogQueue.install();
-      Tls.preload();
       run();
       return 0;
     }
@@ -47,6 +46,7 @@ final class ProcessCommands {
   static final class Directory extends RunMember {
     @Override
     void run() throws IOException, InterruptedException {
+      Tls.preload();
       MemberNode.runDirectory(config, overrideReason);
     }
   }
@@ -55,6 +55,7 @@ final class ProcessCommands {
   static final class Store extends RunMember {
     @Override
     void run() throws IOException, InterruptedException {
+      Tls.preload();
       MemberNode.runStore(config, overrideReason);
     }
   }

@@ -24,6 +24,7 @@ import latchkey.directory.DirectoryClient;
 import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.link.Halt;
+import latchkey.link.Tls;
 import latchkey.link.Upkeep;
 import latchkey.linux.CpuWait;
 import latchkey.linux.CrowdShare;
@@ -58,12 +59,10 @@ import latchkey.server.snapshot.Seal;
 import latchkey.server.snapshot.Snapshots;
 import latchkey.tacacs.Threads;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs a server. */
 public final class ServerNode {
-  private static final Logger LOG = LoggerFactory.getLogger(ServerNode.class);
   private static final int CPUS = Runtime.getRuntime().availableProcessors();
 
   private static final Duration SNAPSHOT_PATIENCE = Duration.ofSeconds(10);
@@ -120,9 +119,11 @@ public final class ServerNode {
     node.credentials.rememberIn(snapshots.checkedChains());
   }
 
+  /** It does as little as it can before its turn, and so has no static logger. */
   public static void run(Path configFile) throws IOException, InterruptedException {
     CrowdShare share = CROWDED ? CrowdShare.ofThisProcess() : null;
     try (var turn = StartTurn.await()) {
+      Tls.preload();
       new ServerNode(ServerConfig.read(configFile), configFile).run(share, turn);
     }
   }
@@ -307,7 +308,7 @@ public final class ServerNode {
     try (AuditWriter log = audit.discarding(node.id())) {
       WarmUp.run(broker.auditedTo(new CountingAudit(log, new PrometheusRegistry())), region);
     } catch (IOException e) {
-      LOG.info("The warm-up ended early: {}", e.getMessage());
+      LoggerFactory.getLogger(ServerNode.class).info("The warm-up ended early: {}", e.getMessage());
     }
   }
 
