@@ -130,6 +130,14 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "lease-of-three-seconds": [
         ("store/witness/RegionLease", "sentAtMs + LEASE_MS", "sentAtMs + 3000")
     ],
+    "a-handshake-is-no-sign-of-a-heal": [("store/witness/Rounds", "lease.mayHaveHealed();", "")],
+    "a-heal-counts-from-the-first-answer": [
+        (
+            "store/witness/RegionLease",
+            "lackedSinceMs = Math.min(firstSignAtMs,",
+            "lackedSinceMs = (",
+        )
+    ],
     "a-long-lease-needs-no-witness": [("store/witness/Renewal", "leaseMs > 2 * LEASE_MS", "false")],
     "one-answer-confirms-a-round": [
         (
@@ -466,6 +474,8 @@ SCENARIOS = {
     "a-lost-page-is-kept-quiet": "server.snapshot.PatchFileTest",
     "pages-of-two-patches-mix": "feed.PatchPublisherTest",
     "a-patch-skips-a-page": "feed.PatchPublisherTest",
+    "a-handshake-is-no-sign-of-a-heal": "HealsTest",
+    "a-heal-counts-from-the-first-answer": "HealsTest",
     "a-patch-touches-no-line": "PatchesTest",
     "a-patch-never-touches-everything": "feed.PatchPublisherTest",
     "a-patch-crosses-an-image": "feed.PatchPublisherTest",

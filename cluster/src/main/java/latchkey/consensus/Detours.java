@@ -94,6 +94,11 @@ public final class Detours implements Link {
   }
 
   @Override
+  public boolean isShakingHands(String processId) {
+    return link.isShakingHands(processId);
+  }
+
+  @Override
   public Optional<Upkeep> upkeep() {
     return link.upkeep();
   }

@@ -82,11 +82,18 @@ public final class DirectoryClient {
     return anyMember.describe(member);
   }
 
-  /** See {@link GroupClient#greet}. */
+  /**
+   * See {@link GroupClient#greet}. A silent member is dialled on one lane only, so that the end of
+   * a cut begins with the handshakes that rounds need.
+   */
   public void greet(String member) {
-    group.greet(member, Lane.LIVE);
-    group.greet(member, Lane.BULK);
-    group.greet(member, Lane.NOTICES);
+    group
+        .describe(member)
+        .thenRun(
+            () -> {
+              group.greet(member, Lane.BULK);
+              group.greet(member, Lane.NOTICES);
+            });
   }
 
   /** What one member has applied, once that is at least this index or the time is up. */

@@ -42,13 +42,14 @@ final class Dial {
   private static final long FIRST_ANSWER_MS = 300;
 
   /** A process that is short of CPU takes this long over its own part of a handshake. */
-  private static final long OWN_PART_MS = 3000;
+  static final long OWN_PART_MS = 3000;
 
   private final Credentials credentials;
   private final AddressBook book;
   private final Destination to;
   private final boolean sparing;
   private final Supplier<InetSocketAddress> address;
+  private final Runnable onHeard;
   private final Consumer<Identity> onReached;
   private final CompletableFuture<Channel> result = new CompletableFuture<>();
 
@@ -71,12 +72,14 @@ final class Dial {
       Destination to,
       boolean sparing,
       Supplier<InetSocketAddress> address,
+      Runnable onHeard,
       Consumer<Identity> onReached) {
     this.credentials = credentials;
     this.book = book;
     this.to = to;
     this.sparing = sparing;
     this.address = address;
+    this.onHeard = onHeard;
     this.onReached = onReached;
   }
 
@@ -87,8 +90,9 @@ final class Dial {
       Destination to,
       boolean sparing,
       Supplier<InetSocketAddress> address,
+      Runnable onHeard,
       Consumer<Identity> onReached) {
-    var dial = new Dial(credentials, book, to, sparing, address, onReached);
+    var dial = new Dial(credentials, book, to, sparing, address, onHeard, onReached);
     dial.result.whenCompleteAsync((_, _) -> dial.keepOnly(0), Transport.BACKGROUND);
     Transport.BACKGROUND.execute(dial::tick);
     return dial;
@@ -224,6 +228,7 @@ final class Dial {
       if (attempts.remove(context.channel())) {
         attempts.addFirst(context.channel());
         heardLately = true;
+        onHeard.run();
         underWayUntilNs = inMs(OWN_PART_MS);
         if (sparing) {
           keepOnly(1);

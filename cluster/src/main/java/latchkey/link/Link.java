@@ -49,6 +49,14 @@ public interface Link {
     return false;
   }
 
+  /**
+   * Whether the process has sent part of a handshake in the last few seconds. The way to it is then
+   * open, though calls may still time out. For any thread.
+   */
+  default boolean isShakingHands(String processId) {
+    return false;
+  }
+
   /** Empty for a link that needs no names or certificates. */
   default Optional<Upkeep> upkeep() {
     return Optional.empty();

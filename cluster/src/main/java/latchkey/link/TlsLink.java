@@ -23,6 +23,7 @@ public final class TlsLink implements Link, AutoCloseable {
   private final Function<String, @Nullable InetSocketAddress> addresses;
   private final Map<Destination, Peer> peers = new ConcurrentHashMap<>();
   private final Map<String, Integer> levels = new ConcurrentHashMap<>();
+  private final Map<String, Long> shookHandsAtMs = new ConcurrentHashMap<>();
   private volatile boolean sparing;
 
   /** For addresses that never change. */
@@ -81,6 +82,7 @@ public final class TlsLink implements Link, AutoCloseable {
         to,
         sparing,
         () -> requireNonNull(addresses.apply(to.firstHop())),
+        () -> shookHandsAtMs.put(to.processId(), loop.monotonicMs()),
         peer -> levels.put(to.processId(), peer.level()));
   }
 
@@ -93,6 +95,12 @@ public final class TlsLink implements Link, AutoCloseable {
   public boolean isReaching(String processId) {
     Peer peer = peers.get(new Destination(processId, Lane.LIVE, null));
     return peer != null && peer.isReaching();
+  }
+
+  @Override
+  public boolean isShakingHands(String processId) {
+    Long atMs = shookHandsAtMs.get(processId);
+    return atMs != null && loop.monotonicMs() - atMs < Dial.OWN_PART_MS;
   }
 
   @Override

@@ -348,6 +348,20 @@ class TlsLinkTest {
   }
 
   @Test
+  void onlyAnAnswerToAHandshakeShowsThatACutIsOver() throws Exception {
+    var relay = closeLater(new Relay(address));
+    var link = link(credentials(SERVER), relay.address());
+    relay.cut();
+    assertThat(failureOf(call(link, "unsent", 300))).hasMessageEndingWith("before it was sent");
+    assertThat(link.isShakingHands(STORE.id())).isFalse();
+
+    relay.heal();
+    call(link, "after", PATIENT_MS).get(15, SECONDS);
+
+    assertThat(link.isShakingHands(STORE.id())).isTrue();
+  }
+
+  @Test
   void aHandshakeSlowerThanTheRetriesStillSucceeds() throws Exception {
     var relay = closeLater(new Relay(address));
     relay.delayConnections(2500);

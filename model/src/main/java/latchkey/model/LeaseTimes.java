@@ -12,6 +12,8 @@ package latchkey.model;
  * a patient poll is answered in time           POLL_HOLD                 =  500 ms   COMFORTABLE_LEASE
  * a cut's last lease ends in time, even if     LONG_LEASE + CATCH_UP
  *   the witness is slow to notice the heal       + NOTICE_A_HEAL         = 10 s      DEADLINE_AFTER_A_HEAL
+ * and so does its last short one, even if      LEASE + RECONNECT         = 9700 ms   DEADLINE_AFTER_A_HEAL
+ *   handshakes are slow
  * outlines are enforced before that lease ends OUTLINES_AFTER_A_HEAL
  *                                                + COMFORTABLE_LEASE     = 7500 ms   LONG_LEASE + CATCH_UP
  * </pre>
@@ -46,8 +48,11 @@ public final class LeaseTimes {
   /** How far a server that is catching up after a heal may go beyond its long lease. */
   public static final long CATCH_UP_MS = 2000;
 
-  /** What is left for a witness to notice a heal. */
+  /** What is left for the first byte of a handshake to reach a witness after a heal. */
   public static final long NOTICE_A_HEAL_MS = 2000;
+
+  /** What is left for the first answer to a round, however late. */
+  public static final long RECONNECT_MS = 8000;
 
   /** Sooner than this, the outline of a cut's changes would refuse more than it has to. */
   public static final long OUTLINES_AFTER_A_HEAL_MS = 6500;

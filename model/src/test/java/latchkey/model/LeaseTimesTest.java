@@ -10,6 +10,7 @@ import static latchkey.model.LeaseTimes.MISSES_FOR_A_CUT;
 import static latchkey.model.LeaseTimes.NOTICE_A_HEAL_MS;
 import static latchkey.model.LeaseTimes.OUTLINES_AFTER_A_HEAL_MS;
 import static latchkey.model.LeaseTimes.POLL_HOLD_MS;
+import static latchkey.model.LeaseTimes.RECONNECT_MS;
 import static latchkey.model.LeaseTimes.ROUND_PERIOD_MS;
 import static latchkey.model.LeaseTimes.ROUND_TIMEOUT_MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +23,7 @@ class LeaseTimesTest {
     assertThat(LEASE_MS).isLessThan(DEADLINE_MS);
     assertThat(LONG_LEASE_MS + CATCH_UP_MS + NOTICE_A_HEAL_MS)
         .isLessThanOrEqualTo(DEADLINE_AFTER_A_HEAL_MS);
+    assertThat(LEASE_MS + RECONNECT_MS).isLessThan(DEADLINE_AFTER_A_HEAL_MS);
   }
 
   @Test

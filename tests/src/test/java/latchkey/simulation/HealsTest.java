@@ -2,6 +2,7 @@ package latchkey.simulation;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static latchkey.model.LeaseTimes.RECONNECT_MS;
 import static latchkey.simulation.world.Outcome.ACCEPTED;
 import static latchkey.simulation.world.Outcome.MINTED;
 import static latchkey.simulation.world.Outcome.NO_STORE;
@@ -174,6 +175,55 @@ class HealsTest {
     world.heal();
     world.runFor(ofSeconds(1));
     assertThat(west.tryMint(job, IN_EAST)).isEqualTo(MINTED);
+  }
+
+  @InWorlds
+  void aRegionThatIsSlowToReconnectDeniesARevokedShellInTime(long seed) {
+    var world = World.threeRegions(seed);
+    var shell = world.region(WEST).logIn(BOB, Population.ROUTER);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(10));
+    LateRegionTest.floodOfStrangers(world);
+    assertThat(world.region(EAST).revoke(BOB)).isEqualTo(SAVED);
+    assertThat(shell.run("show version")).isEqualTo(PERMITTED);
+
+    healWithHandshakesOf(world, RECONNECT_MS - 1500);
+    slowTheLinksOfWest(world);
+    world.runFor(ofSeconds(10));
+
+    assertThat(shell.run("show version")).isEqualTo(Outcome.NO_LEASE);
+  }
+
+  @InWorlds
+  void aRegionWhoseHandshakesNeverEndServesAsInAnyCut(long seed) {
+    var world = World.threeRegions(seed);
+    var shell = world.region(WEST).logIn(BOB, Population.ROUTER);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(10));
+
+    healWithHandshakesOf(world, 30_000);
+
+    for (int step = 0; step < 100; step++) {
+      world.runFor(ofMillis(250));
+      assertThat(shell.run("show version")).isEqualTo(PERMITTED);
+    }
+  }
+
+  private static void healWithHandshakesOf(World world, long ms) {
+    world.network().loseWhatWaits();
+    for (Region other : WEST.others()) {
+      world.network().shakeHandsFor(WEST.number(), other.number(), ms);
+      world.network().shakeHandsFor(other.number(), WEST.number(), ms);
+    }
+    world.heal();
+  }
+
+  /** Answers then come too late for their rounds, and the flood takes half a minute. */
+  private static void slowTheLinksOfWest(World world) {
+    for (Region other : WEST.others()) {
+      world.network().setExtraDelay(other.number(), WEST.number(), 900);
+      world.network().setBulkRate(other.number(), WEST.number(), 5);
+    }
   }
 
   /** Leaves all three regions cut off from each other. */

@@ -22,8 +22,8 @@ import latchkey.runtime.Suspensions;
  * </pre>
  *
  * <p>A miss moves one step down, and renews by the state that it reaches. A majority's prompt
- * answer leads back to CONNECTED from any state, as does a change of leader. Each lease counts from
- * the send of its round.
+ * answer leads back to CONNECTED from any state, as does a change of leader. A directory member's
+ * handshake leads back from LONG_CUT to CUT. Each lease counts from the send of its round.
  */
 final class RegionLease {
   enum State {
@@ -40,6 +40,7 @@ final class RegionLease {
   private static final long SLOWEST_USABLE_MS = 900;
 
   private static final long NEVER_MS = Long.MIN_VALUE / 2;
+  private static final long NO_SIGN_MS = Long.MAX_VALUE;
 
   private final Loop loop;
   private final Mirror mirror;
@@ -60,6 +61,9 @@ final class RegionLease {
 
   private long lackedSinceMs;
   private int missesSinceLackedWasNamed;
+
+  /** The first sign that this cut may be over, until it has been silent again for long. */
+  private long firstSignAtMs = NO_SIGN_MS;
 
   RegionLease(Loop loop, Mirror mirror, Runnable onRenewal) {
     this.loop = loop;
@@ -108,6 +112,7 @@ final class RegionLease {
   }
 
   void beganToLead() {
+    firstSignAtMs = NO_SIGN_MS;
     misses = 0;
   }
 
@@ -125,6 +130,7 @@ final class RegionLease {
       confirmedEndMs = Math.max(confirmedEndMs, sentAtMs + LEASE_MS);
       // A region that calls itself current again owes each denial within 2 s.
       boolean healed = !isCut() && loop.monotonicMs() < confirmedEndMs;
+      firstSignAtMs = NO_SIGN_MS;
       renew(sentAtMs, healed ? confirmedEndMs : Math.max(heldEndMs, confirmedEndMs));
     }
   }
@@ -132,6 +138,21 @@ final class RegionLease {
   void missed() {
     misses++;
     missesSinceLackedWasNamed++;
+    if (state() == State.LONG_CUT) {
+      firstSignAtMs = NO_SIGN_MS;
+    }
+  }
+
+  /**
+   * A directory member is answering a dial. On starved machines its first answer to a round may be
+   * many seconds away, and P6 counts from the heal, so leases are short meanwhile. They go on,
+   * since a link may also pass the start of each handshake and nothing more.
+   */
+  void mayHaveHealed() {
+    if (isCut()) {
+      misses = MISSES_FOR_A_CUT;
+      firstSignAtMs = Math.min(firstSignAtMs, loop.monotonicMs());
+    }
   }
 
   /** By a round that was sent at this time, and has missed. */
@@ -147,7 +168,7 @@ final class RegionLease {
       missesSinceLackedWasNamed = 0;
       if (lackedIndex <= mirror.outlined()) {
         lackedIndex = index;
-        lackedSinceMs = loop.monotonicMs();
+        lackedSinceMs = Math.min(firstSignAtMs, loop.monotonicMs());
       }
     }
   }

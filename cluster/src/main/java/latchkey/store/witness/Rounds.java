@@ -18,6 +18,7 @@ import latchkey.directory.Uptake;
 import latchkey.feed.Mirror;
 import latchkey.feed.Page;
 import latchkey.feed.Publisher;
+import latchkey.link.Link;
 import latchkey.runtime.Gate;
 import latchkey.runtime.HealthLog;
 import latchkey.runtime.Loop;
@@ -68,6 +69,7 @@ final class Rounds {
   private static final int PERIODS_BETWEEN_GREETINGS = 8;
 
   private final Loop loop;
+  private final Link link;
   private final Replica<StoreCommand> replica;
   private final StoreState state;
   private final Mirror mirror;
@@ -108,6 +110,7 @@ final class Rounds {
       Gate progress,
       Function<Boolean, Uptake> uptake) {
     loop = around.loop();
+    link = around.link();
     this.replica = replica;
     this.state = state;
     mirror = state.mirror;
@@ -288,6 +291,9 @@ final class Rounds {
 
     void miss() {
       lease.missed();
+      if (directory.members().stream().anyMatch(link::isShakingHands)) {
+        lease.mayHaveHealed();
+      }
       if (answers.anyContradicts()) {
         divergence.found();
       } else if (lease.isCut()) {

@@ -34,6 +34,7 @@ public final class Network {
     int bulkBytesPerMs;
 
     long busyUntilMs;
+    long shakesHandsUntilMs;
     final List<Runnable> buffered = new ArrayList<>();
   }
 
@@ -94,6 +95,16 @@ public final class Network {
       path.buffered.clear();
     }
     changed();
+  }
+
+  /** For this long, only the bytes of handshakes pass this way. */
+  public void shakeHandsFor(int from, int to, long ms) {
+    paths[from][to].shakesHandsUntilMs = scheduler.nowMs() + ms;
+  }
+
+  boolean isShakingHands(Machine from, Machine to) {
+    Path path = paths[from.region][to.region];
+    return path.cuts == 0 && scheduler.nowMs() < path.shakesHandsUntilMs;
   }
 
   /** What waits at a cut is lost, as it is with its sender's machine. */
@@ -183,6 +194,9 @@ public final class Network {
     sentAbroad[from.number] += from.region == to.region ? 0 : 1;
     scheduler.note(from.number * (long) MAX_MACHINES + to.number);
     if (from.number != to.number && (from.isUnplugged() || to.isUnplugged())) {
+      return;
+    }
+    if (isShakingHands(from, to)) {
       return;
     }
     if (from.isIsolatedFrom(to)) {

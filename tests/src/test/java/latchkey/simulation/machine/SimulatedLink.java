@@ -18,6 +18,11 @@ public record SimulatedLink(Network network, SimulatedProcess caller) implements
     return callAs(caller.machine().identity(), processId, lane, request, timeoutMs);
   }
 
+  @Override
+  public boolean isShakingHands(String processId) {
+    return network.isShakingHands(network.machine(processId), caller.machine());
+  }
+
   /** A carrier that gets no answer gives none. */
   @Override
   public CompletableFuture<byte[]> callThrough(
