@@ -2,8 +2,8 @@
 """Measures what one of many lightly loaded servers costs, and what it costs its store members.
 
 One region has all the servers but two, with 45,000 devices and a million marks. A drill gives each
-server one login a second on average, with its commands and records, and checks every answer. The
-servers are then measured idle. The members' share leaves out what they use with no server at all.
+server a few logins a second, with their commands and records, and checks every answer. The servers
+are then measured idle. The members' share leaves out what they use with no server at all.
 """
 
 import argparse
@@ -22,7 +22,6 @@ from pathlib import Path
 import logins
 
 ROOT = Path(__file__).resolve().parent.parent
-MARKS = 1_000_000
 START_LIMIT_S = 180
 SIGN_IN_S = 25
 WARM_UP_S = 20
@@ -67,7 +66,7 @@ class Crowd:
         self.folder, self.options = folder, options
         self.launcher = options.checkout / "latchkey"
         self.servers = [f"west-server-{number}" for number in range(options.servers)]
-        self.members = [f"west-store-0-{number}" for number in range(3)]
+        self.members = [f"west-store-{it}-{n}" for it in range(options.shards) for n in range(3)]
 
     def lab(self, *words: str) -> None:
         command = [self.launcher, "lab", *words, "--dir", self.folder]
@@ -79,8 +78,8 @@ class Crowd:
 
     def start(self) -> None:
         """The servers get a crowd's flags, however few they are."""
-        fleet = "--devices 45000 --engineers 7000 --jobs 1200".split()
-        self.lab("up", "--servers", f"{len(self.servers)},1,1", *fleet)
+        fleet = "--devices 45000 --engineers 7000 --jobs 1200 --shards".split()
+        self.lab("up", "--servers", f"{len(self.servers)},1,1", *fleet, str(self.options.shards))
         files = self.options.checkout / "src/main/resources/jvm"
         usual, crowded = (
             re.findall(r"^-.*", (files / f"{role}.options").read_text(), re.M)
@@ -102,7 +101,8 @@ class Crowd:
         lab = json.loads((self.folder / "lab.json").read_text())
         api = logins.Api(lab, lab["regions"][1]["servers"][0])
         admin = api.sign_in(lab["admin_key"])
-        logins.revoke_unused(api, admin, MARKS, lab["jobs"], lab["devices"], random.Random())
+        count = self.options.marks
+        logins.revoke_unused(api, admin, count, lab["jobs"], lab["devices"], random.Random())
 
     def await_servers(self) -> None:
         """Returns once their ports are open, and they have had time to write their snapshots."""
@@ -127,10 +127,9 @@ class Crowd:
             "duration_s": WARM_UP_S + self.options.seconds + 2,
             "warmup_s": WARM_UP_S,
             "region_share": [0.98, 0.01, 0.01],
-            "sessions_per_s": len(self.servers) / 0.98,
+            "sessions_per_s": self.options.logins * len(self.servers) / 0.98,
             "code_sign_ins_per_s": 0,
             "device_skew": 0,
-            "revocations_per_s": 0,
         }
         file, history = self.folder / "workload.json", self.folder / "load.history"
         file.write_text(json.dumps(workload))
@@ -170,6 +169,9 @@ class Crowd:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--servers", type=int, default=20)
+    parser.add_argument("--shards", type=int, default=1)
+    parser.add_argument("--marks", type=int, default=1_000_000)
+    parser.add_argument("--logins", type=float, default=4.5, help="a second, for each server")
     parser.add_argument("--seconds", type=int, default=10, help="of each window")
     parser.add_argument("--rest", type=int, default=15, help="seconds between start and load")
     parser.add_argument("--threads", type=int, default=0, help="list so many of the busiest")
