@@ -141,6 +141,7 @@ final class ServerAudit implements Trail, Retention {
   void spreadOverMembers() {
     isOneOfACrowd = true;
     copies.spreadOverMembers();
+    writer.joinACrowd();
   }
 
   /** Repairs and exports need this. Keeping new records does not. */

@@ -89,6 +89,11 @@ public final class AuditWriter implements Audit, Closeable {
         server, Platforms.NONE, loop, (_, _) -> completedFuture(null), () -> Health.Room.OK, null);
   }
 
+  /** For one of many servers on a machine. Its records then wait a little to share a sync. */
+  public void joinACrowd() {
+    commit.joinACrowd();
+  }
+
   /** From now on, records take their times from this clock. */
   public void stampWith(LongSupplier clock) {
     this.clock = clock;

@@ -104,6 +104,11 @@ final class GroupCommit implements AutoCloseable {
     return inbox;
   }
 
+  /** See {@link Spacing#joinACrowd}. */
+  void joinACrowd() {
+    loop.execute(spacing::joinACrowd);
+  }
+
   /** Queues a copy of the draft. False if it is refused, and the waiter is then never called. */
   boolean add(
       Inbox inbox,

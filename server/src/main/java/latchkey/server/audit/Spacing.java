@@ -30,13 +30,25 @@ final class Spacing {
    */
   private static final long AFTER_SEVERAL_MS = 3;
 
+  /**
+   * A crowded server's records come singly and find its caches cold, so that each group costs it
+   * and a member over a millisecond; see journal/a-light-servers-cost.md.
+   */
+  static final long IN_A_CROWD_MS = 50;
+
   private final long[] recentMs = new long[RECENT_GROUPS];
   private int next;
   private double queuedMs;
   private int groupsAlone = RECENT_GROUPS;
+  private boolean isInACrowd;
 
   Spacing() {
     Arrays.fill(recentMs, Long.MAX_VALUE);
+  }
+
+  /** For one of many servers on a machine. It then spaces out even groups that did not queue. */
+  void joinACrowd() {
+    isInACrowd = true;
   }
 
   /**
@@ -58,7 +70,7 @@ final class Spacing {
     if (groupsAlone == RECENT_GROUPS) {
       return 0;
     }
-    long leastMs = awaited > 1 ? AFTER_SEVERAL_MS : 0;
+    long leastMs = isInACrowd ? IN_A_CROWD_MS : awaited > 1 ? AFTER_SEVERAL_MS : 0;
     return Math.clamp((long) (MS_PER_MS_QUEUED * (queuedMs - NOISE_MS)), leastMs, LONGEST_MS);
   }
 }

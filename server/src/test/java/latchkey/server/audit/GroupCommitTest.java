@@ -231,6 +231,22 @@ class GroupCommitTest {
     assertThat(addedMs).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 480, 1000", "2, 18, 22"})
+  void inACrowdSendersShareTheirGroupsButALoneOneNeverWaits(int senders, int least, int most) {
+    var commit = new Commit(Long.MAX_VALUE);
+    commit.all.joinACrowd();
+    CompletableFuture<?> last = CompletableFuture.completedFuture(null);
+    for (int ms = 0; ms < 1000; ms++) {
+      for (int sender = last.isDone() ? 0 : senders; sender < senders; sender++) {
+        last = commit.submit("a", 1, Haste.AWAITED);
+      }
+      scheduler.runFor(1);
+      syncs.forEach(sync -> sync.complete(null));
+    }
+    assertThat(groups).hasSizeBetween(least, most);
+  }
+
   @Test
   void eachInboxKeepsItsOrderAndHearsOnItsOwnExecutor() {
     var commit = new Commit(Long.MAX_VALUE);
