@@ -22,11 +22,40 @@ import latchkey.server.audit.Remasking;
 
 /**
  * Times one member's part in searches of the files that {@link ManyRecords} wrote. Its arguments
- * are their folder and, to pack them first, another folder for the result. {@code -DindexOnly=true}
- * times only what each file costs a search that finds nothing in it.
+ * are their folder and, to pack them first, another folder for the result. {@code -Donly=PATTERN}
+ * chooses among the searches by their names, and {@code -Dcold=true} drops the files from the page
+ * cache before each.
  */
 public final class SearchBenchmark {
+  private static final int PAGE = 10_000;
+
+  /** It starts so long after the first record, and ends once it has found enough. */
+  private record Trial(String name, List<Key> keys, String command, long skippedMs, int enough) {
+    Trial(String name, List<Key> keys, String command) {
+      this(name, keys, command, -60_000, Integer.MAX_VALUE);
+    }
+  }
+
+  private static final List<Trial> TRIALS =
+      List.of(
+          new Trial("absent user", user("nobody"), ""),
+          new Trial("absent word", List.of(), "reload"),
+          new Trial("pattern", List.of(), "neighbor 10\\.7\\.7\\.\\d+ shut"),
+          new Trial("device", List.of(new Key(Key.Kind.DEVICE, VariedRecords.device(22_500))), ""),
+          new Trial("engineer", user("engineer-350"), ""),
+          new Trial("rare engineer", user("engineer-3500"), ""),
+          new Trial("pages of all", List.of(), "", 20_000, 10 * PAGE),
+          new Trial(
+              "pages of logins", List.of(new Key(Key.Kind.EVENT, "redeem")), "", 0, 10 * PAGE),
+          new Trial("pages of a busy job", user("job-10"), "", 0, 10 * PAGE),
+          new Trial("pages of a job", user("job-300"), "", 0, PAGE),
+          new Trial("pages of a word", List.of(), "write memory", 0, 10 * PAGE));
+
   private SearchBenchmark() {}
+
+  private static List<Key> user(String name) {
+    return List.of(new Key(Key.Kind.USER, name));
+  }
 
   public static void main(String[] args) throws Exception {
     Zstandard.load();
@@ -43,17 +72,20 @@ public final class SearchBenchmark {
       long records = shelf.stock().join().held().count();
       long bytes = filesIn(folder).stream().mapToLong(it -> it.toFile().length()).sum();
       System.out.printf("%d records, %.1f bytes each%n", records, (double) bytes / records);
-      time(shelf, "absent user", List.of(new Key(Key.Kind.USER, "nobody")), "");
-      if (Boolean.getBoolean("indexOnly")) {
-        return;
+      Thread.sleep(Long.getLong("restMs", 0));
+      for (Trial trial : TRIALS) {
+        if (isChosen(trial.name())) {
+          time(shelf, folder, trial);
+        }
       }
-      time(shelf, "absent word", List.of(), "reload");
-      time(shelf, "pattern", List.of(), "neighbor 10\\.7\\.7\\.\\d+ shut");
-      time(shelf, "device", List.of(new Key(Key.Kind.DEVICE, VariedRecords.device(22_500))), "");
-      time(shelf, "engineer", List.of(new Key(Key.Kind.USER, "engineer-350")), "");
-      time(shelf, "rare engineer", List.of(new Key(Key.Kind.USER, "engineer-3500")), "");
-      count(shelf);
+      if (isChosen("census")) {
+        count(shelf);
+      }
     }
+  }
+
+  private static boolean isChosen(String name) {
+    return name.matches(System.getProperty("only", ".*"));
   }
 
   private static void pack(Path from, Path to) throws IOException {
@@ -75,21 +107,38 @@ public final class SearchBenchmark {
     System.out.printf("packed with %d ns of CPU a record%n", cpuNs.sum() / records.sum());
   }
 
-  private static void time(Shelf shelf, String what, List<Key> keys, String command) {
+  private static void time(Shelf shelf, Path folder, Trial trial) throws Exception {
     var times = new StringBuilder();
     long found = 0;
     for (int run = 0; run < 3; run++) {
+      if (Boolean.getBoolean("cold")) {
+        dropFromTheCache(folder);
+      }
       long beganNs = System.nanoTime();
       found = 0;
-      for (var after = Optional.of(Place.before(0)); after.isPresent(); ) {
-        Found page =
-            shelf.search(new Search(keys, after.get(), Long.MAX_VALUE, 10_000, command, "")).join();
+      var after = Optional.of(Place.before(VariedRecords.START_MS + trial.skippedMs()));
+      while (after.isPresent() && found < trial.enough()) {
+        var search =
+            new Search(trial.keys(), after.get(), Long.MAX_VALUE, PAGE, trial.command(), "");
+        Found page = shelf.search(search).join();
         found += page.lines().lines().count();
         after = page.through();
       }
       times.append(" %.3f".formatted((System.nanoTime() - beganNs) / 1e9));
     }
-    System.out.printf("%s: %d found in%s s%n", what, found, times);
+    System.out.printf("%s: %d found in%s s%n", trial.name(), found, times);
+  }
+
+  private static void dropFromTheCache(Path folder) throws Exception {
+    String script =
+        """
+        import os, sys
+        for it in os.scandir(sys.argv[1]):
+            with open(it) as file:
+                os.fdatasync(file)
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        """;
+    new ProcessBuilder("python3", "-c", script, folder.toString()).inheritIO().start().waitFor();
   }
 
   /** Four calls at once, as a server makes them. */
