@@ -4,16 +4,17 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -24,6 +25,7 @@ import latchkey.audit.Health;
 import latchkey.audit.HolderService;
 import latchkey.audit.VariedRecords;
 import latchkey.audit.VariedRecords.Event;
+import latchkey.audit.proof.Signer;
 import latchkey.link.Authority;
 import latchkey.link.Credentials;
 import latchkey.link.Identity;
@@ -35,6 +37,7 @@ import latchkey.model.layout.Layout;
 import latchkey.server.Recorder;
 import latchkey.server.audit.AuditWriter;
 import latchkey.server.audit.Platforms;
+import latchkey.server.audit.Remasking;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +65,11 @@ public final class AuditBenchmark {
     @Override
     public boolean hasJournal() {
       return notes != null;
+    }
+
+    @Override
+    public boolean packs() {
+      return true;
     }
 
     @Override
@@ -104,12 +112,11 @@ public final class AuditBenchmark {
         .forEach((name, s) -> cores.put(name, (s - before.getOrDefault(name, 0.0)) / MEASURED_S));
     cores.forEach((name, share) -> System.out.printf("%s %.2f  ", name, share));
     System.out.printf(
-        "%n%.2f cores, p50 %.2f ms, p99 %.2f ms, %d bytes allocated and %.1f kept for a record%n",
+        "%n%.2f cores, p50 %.2f ms, p99 %.2f ms, %d bytes allocated for a record%n",
         cores.values().stream().mapToDouble(it -> it).sum(),
         waitsUs[waitsUs.length / 2] / 1e3,
         waitsUs[waitsUs.length / 100 * 99] / 1e3,
-        allocated / waitsUs.length,
-        benchmark.keptBytes());
+        allocated / waitsUs.length);
     System.exit(0);
   }
 
@@ -152,8 +159,13 @@ public final class AuditBenchmark {
     if (crowded) {
       copies.spreadOverMembers();
     }
-    return new AuditWriter(
-        server.id(), Platforms.NONE, keeping.loop(), copies::keep, () -> Health.Room.OK, null);
+    var writer =
+        new AuditWriter(
+            server.id(), Platforms.NONE, keeping.loop(), copies::keep, () -> Health.Room.OK, null);
+    writer.signWith(
+        new Signer(
+            credentials(server)::own, () -> level, Optional.empty(), ForkJoinPool.commonPool()));
+    return writer;
   }
 
   private Copies copies(Identity self, Channel keeping, Shelf shelf) throws IOException {
@@ -175,7 +187,11 @@ public final class AuditBenchmark {
   }
 
   private Shelf shelf(Identity self) {
-    return new Shelf(dir.resolve(self.id()), FILE_BYTES, Space.sampled());
+    var shelf = new Shelf(dir.resolve(self.id()), FILE_BYTES, Space.sampled());
+    if (self.kind() == Identity.Kind.STORE) {
+      shelf.siftWith(Remasking.OF_COMMANDS);
+    }
+    return shelf;
   }
 
   private Channel channel(Identity self, String name) throws IOException {
@@ -185,14 +201,6 @@ public final class AuditBenchmark {
 
   private Credentials credentials(Identity self) throws IOException {
     return new Credentials(List.of(authority.certificate()), authority.issue(self));
-  }
-
-  /** Of the server's fourth archive, or 0 if there is none yet. */
-  private double keptBytes() throws IOException {
-    Path archive = dir.resolve("west-server-0/audit-000000004.jsonl.zst");
-    return Files.exists(archive)
-        ? (double) Files.size(archive) / Archive.extentOf(archive).ranges().count()
-        : 0;
   }
 
   /** The waits, in order of size. */
