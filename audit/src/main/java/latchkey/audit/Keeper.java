@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import latchkey.audit.Members.Member;
+import latchkey.link.Lane;
 import latchkey.runtime.Loop;
+import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +35,15 @@ final class Keeper {
   Keeper(Channel channel, Holder own, Members members) {
 
     loop = channel.loop();
-    outflow = new Outflow(channel, own, it -> new RemoteHolder(channel.link(), it.holder.id()));
+    outflow = new Outflow(channel, own, it -> reach(it, channel));
     this.own = own;
     this.members = members;
+  }
+
+  private static RemoteHolder reach(Member member, Channel channel) {
+    boolean hasOwnLane = Feature.RECORDS_LANE.isOnAt(channel.level().getAsInt());
+    return new RemoteHolder(
+        channel.link(), member.holder.id(), hasOwnLane ? Lane.RECORDS : Lane.AUDIT);
   }
 
   boolean ownIsBad() {

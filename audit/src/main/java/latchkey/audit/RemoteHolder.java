@@ -7,12 +7,16 @@ import latchkey.link.Lane;
 import latchkey.link.Link;
 
 /** A store member's copies, over the link. Results arrive on the link's loop. */
-record RemoteHolder(Link link, String id) {
+record RemoteHolder(Link link, String id, Lane lane) {
   private static final long STOCK_TIMEOUT_MS = 1000;
   private static final long TIMEOUT_MS = 4000;
 
   /** Counting yields the CPU to all else, and its answers are large. */
   private static final long COUNT_TIMEOUT_MS = 20_000;
+
+  RemoteHolder(Link link, String id) {
+    this(link, id, Lane.AUDIT);
+  }
 
   CompletableFuture<Void> keep(Batch batch, boolean vital) {
     return ask(new AuditRequest.Keep(batch, vital), TIMEOUT_MS).thenAccept(_ -> {});
@@ -33,7 +37,7 @@ record RemoteHolder(Link link, String id) {
   CompletableFuture<Report> compare(
       long baseId, Optional<Unshared> unshared, List<String> writers, int level) {
     byte[] request = new AuditRequest.Compare(baseId, unshared, writers).encode(level);
-    return link.call(id, Lane.AUDIT, request, STOCK_TIMEOUT_MS)
+    return link.call(id, lane, request, STOCK_TIMEOUT_MS)
         .thenApply(reply -> AuditRequest.REPORT.decode(reply, AuditRequest.levelOf(request)));
   }
 
@@ -43,18 +47,18 @@ record RemoteHolder(Link link, String id) {
   }
 
   CompletableFuture<Sighting> look(Search search, int level) {
-    return link.call(id, Lane.AUDIT, new AuditRequest.Look(search).encode(level), TIMEOUT_MS)
+    return link.call(id, lane, new AuditRequest.Look(search).encode(level), TIMEOUT_MS)
         .thenApply(AuditRequest.SIGHTING::decode);
   }
 
   CompletableFuture<List<Ranges>> filesOf(Census census, int level) {
-    return link.call(id, Lane.AUDIT, new AuditRequest.ListFiles(census).encode(level), TIMEOUT_MS)
+    return link.call(id, lane, new AuditRequest.ListFiles(census).encode(level), TIMEOUT_MS)
         .thenApply(reply -> AuditRequest.LISTED.decode(reply).files());
   }
 
   CompletableFuture<Counted> count(Census census, Ranges wanted, int level) {
     return link.call(
-            id, Lane.AUDIT, new AuditRequest.Count(census, wanted).encode(level), COUNT_TIMEOUT_MS)
+            id, lane, new AuditRequest.Count(census, wanted).encode(level), COUNT_TIMEOUT_MS)
         .thenApply(AuditRequest.COUNTED::decode);
   }
 
@@ -70,6 +74,6 @@ record RemoteHolder(Link link, String id) {
   }
 
   private CompletableFuture<byte[]> ask(AuditRequest request, long timeoutMs) {
-    return link.call(id, Lane.AUDIT, request.encode(AuditRequest.UNLABELLED), timeoutMs);
+    return link.call(id, lane, request.encode(AuditRequest.UNLABELLED), timeoutMs);
   }
 }

@@ -231,6 +231,9 @@ public enum Feature {
   /** A server polls only the shard that takes its audit records, and seldom the others. */
   AUDIT_HOLDERS(7),
 
+  /** New audit records travel on a lane of their own. */
+  RECORDS_LANE(7),
+
   /** A token's mark ends a shell on another port only if that token can have taken it unseen. */
   PORTS_BY_TOKEN(7);
 

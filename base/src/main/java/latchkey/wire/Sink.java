@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A growing buffer of encoded values. What is public is for {@link RecordCode}. */
 public final class Sink {
+  private static final int SLACK_BYTES = 256;
+
   /** Each thread's buffer for short values, or null while one of its sinks has that. */
   private static final ThreadLocal<byte @Nullable []> SPARE = new ThreadLocal<>();
 
@@ -86,9 +88,10 @@ public final class Sink {
     return Arrays.copyOf(bytes, length);
   }
 
+  /** A long value is often followed by a few short ones, which should not double the array. */
   private void reserve(int more) {
     if (length + more > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, length + more));
+      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, length + more + SLACK_BYTES));
     }
   }
 }

@@ -22,5 +22,8 @@ public enum Lane {
    * A leader's entries. A follower reads them on the thread that syncs its log, which may block.
    */
   @Since(7)
-  ENTRIES
+  ENTRIES,
+  /** A server's new audit records. A store member reads them on the thread that syncs them. */
+  @Since(7)
+  RECORDS
 }

@@ -72,6 +72,11 @@ public final class LinkListener implements AutoCloseable {
     routes.put(Lane.AUDIT, new Route(loop, service, _ -> true));
   }
 
+  /** The same for the lane of records. */
+  public void serveRecords(NettyLoop loop, Service service) {
+    routes.put(Lane.RECORDS, new Route(loop, service, _ -> true));
+  }
+
   /** Serves the tunnel lane, from processes of other regions to the members that have addresses. */
   public void carry(AddressBook book, Function<String, @Nullable InetSocketAddress> members) {
     tunnels = () -> new Tunnel(book, members);

@@ -147,9 +147,12 @@ final class MemberAudit {
     copies.start();
     String region = node.config.identity().region();
     long firstBaseId = new SecureRandom().nextLong(1, Long.MAX_VALUE / 2);
-    NettyLoop taking = node.own(new NettyLoop("audit-copies"));
-    taking.execute(Priority::runBriefly);
-    listener.serveAudit(taking, new HolderService(region, shelf, copies, leads, firstBaseId));
+    var service = new HolderService(region, shelf, copies, leads, firstBaseId);
+    NettyLoop syncing = node.own(new NettyLoop("audit-records"));
+    syncing.execute(Priority::runBriefly);
+    shelf.syncSegmentsOn(syncing);
+    listener.serveRecords(syncing, service);
+    listener.serveAudit(node.own(new NettyLoop("audit-copies")), service);
   }
 
   private synchronized Own own() {

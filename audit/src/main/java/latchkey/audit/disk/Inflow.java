@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -45,7 +46,7 @@ final class Inflow {
   private final class Inlet {
     final GrowingSegment segment;
     final AtomicInteger queued = new AtomicInteger();
-    WriteQueue<Addition> queue = newQueue(() -> 0);
+    WriteQueue<Addition> queue = newQueue(writers, () -> 0);
 
     Inlet(String name) {
       segment = new GrowingSegment(catalogue, name);
@@ -58,19 +59,21 @@ final class Inflow {
 
   private final Catalogue catalogue;
   private final Room room;
-  private final ExecutorService writers;
+  private final Executor writers;
   private final Journal journal;
   private final WriteQueue<Addition> shared;
   private final Map<String, Inlet> growing = new TreeMap<>();
+  private volatile Executor syncer;
   private volatile boolean sharesSyncs;
   private Future<?> settling = completedFuture(null);
 
-  Inflow(Catalogue catalogue, Room room, Journal journal, ExecutorService writers) {
+  Inflow(Catalogue catalogue, Room room, Journal journal, Executor writers) {
     this.catalogue = catalogue;
     this.room = room;
     this.journal = journal;
     this.writers = writers;
-    shared = newQueue(this::pauseNs);
+    syncer = writers;
+    shared = newQueue(task -> syncer.execute(task), this::pauseNs);
   }
 
   /**
@@ -79,6 +82,15 @@ final class Inflow {
    */
   void shareSyncs() {
     sharesSyncs = true;
+  }
+
+  /** See {@link Shelf#syncSegmentsOn}. */
+  void syncOn(Executor thread) {
+    syncer = thread;
+  }
+
+  boolean isIdle() {
+    return shared.isIdle();
   }
 
   synchronized CompletableFuture<Void> append(Piece piece, boolean vital) {
@@ -126,11 +138,11 @@ final class Inflow {
   }
 
   /** Its syncs may be many and slow, so this only starts it, and reports the last one's failure. */
-  void settleJournal() throws ExecutionException, InterruptedException {
+  void settleJournal(ExecutorService settler) throws ExecutionException, InterruptedException {
     Future<?> last = settling;
     if (last.isDone()) {
       settling =
-          writers.submit(
+          settler.submit(
               () -> {
                 journal.settle(false);
                 return true;
@@ -164,11 +176,11 @@ final class Inflow {
     }
   }
 
-  private WriteQueue<Addition> newQueue(LongSupplier pauseNs) {
+  private WriteQueue<Addition> newQueue(Executor threads, LongSupplier pauseNs) {
     return new WriteQueue<>(
         room.guard(
             () -> DurableFile.createFolder(catalogue.folder()), group -> new Group(group).commit()),
-        writers,
+        threads,
         pauseNs);
   }
 

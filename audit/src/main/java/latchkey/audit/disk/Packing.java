@@ -33,14 +33,6 @@ final class Packing {
   /** By then the other members have the end of a segment, which they can get only as lines. */
   private static final Duration LEAST_AGE = Duration.ofSeconds(5);
 
-  /**
-   * Packing takes about 3 µs a record, so it is left until after a peak: while a folder takes more
-   * records a second than this, a file waits for up to {@link #LONGEST_WAIT}.
-   */
-  private static final long BUSY_RATE = 10_000;
-
-  private static final Duration LONGEST_WAIT = Duration.ofHours(1);
-
   private static final String DRAFT = "packing.draft";
 
   private record Job(Volume volume, Path source, Future<?> written) {}
@@ -52,11 +44,7 @@ final class Packing {
   private final Set<Path> unusual = new HashSet<>();
   private @Nullable Job job;
 
-  /** How many records the folder held a few seconds ago, and whether they were coming fast then. */
-  private long held = Long.MAX_VALUE;
-
-  private long heldAtNs = System.nanoTime() - LEAST_AGE.toNanos();
-  private boolean isBusy;
+  private boolean hasBegun;
 
   Packing(Catalogue catalogue, ExecutorService thread, Supplier<Sifter.Masking> masking) {
     this.catalogue = catalogue;
@@ -83,11 +71,11 @@ final class Packing {
         finish(last);
       }
     } finally {
-      if (last != null || held == Long.MAX_VALUE) {
+      if (last != null || !hasBegun) {
         Files.deleteIfExists(draft); // At first it may be an earlier process's.
       }
     }
-    noteTheRate();
+    hasBegun = true;
     for (Volume volume : catalogue.closed().reversed()) {
       if (isDue(volume)) {
         Path source = volume.path();
@@ -128,23 +116,13 @@ final class Packing {
     }
   }
 
-  private void noteTheRate() {
-    Duration passed = Duration.ofNanos(System.nanoTime() - heldAtNs);
-    if (passed.compareTo(LEAST_AGE) >= 0) {
-      long now = catalogue.held().count();
-      isBusy = now - held > BUSY_RATE * passed.toSeconds();
-      held = now;
-      heldAtNs += passed.toNanos();
-    }
-  }
-
   private boolean isDue(Volume volume) throws IOException {
     return volume.isIndexed()
         && volume.encoding() == Encoding.FRAMES
         && !volume.isMixed()
         && volume.extent().ranges().count() >= LEAST_RECORDS
         && !unusual.contains(volume.path())
-        && volume.indexedFor().compareTo(isBusy ? LONGEST_WAIT : LEAST_AGE) >= 0
+        && volume.indexedFor().compareTo(LEAST_AGE) >= 0
         && volume.isAtRest();
   }
 

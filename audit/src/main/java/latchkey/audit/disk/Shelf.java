@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -68,6 +69,7 @@ public final class Shelf implements Holder, Closeable {
       new ThreadPoolExecutor(
           1, 1, 0, SECONDS, new LinkedBlockingQueue<>(WAITING_INDEXES), threads("index"));
   private final ExecutorService writer = Executors.newSingleThreadExecutor(threads("writer"));
+  private final ExecutorService settler = Executors.newSingleThreadExecutor(threads("settle"));
   private final ExecutorService reader = bounded(1, threads("reader"));
   private final ExecutorService searchers = bounded(2, Priority.lowered(threads("search")));
   private final ExecutorService scanners =
@@ -119,11 +121,22 @@ public final class Shelf implements Holder, Closeable {
     writer.execute(Priority::runBriefly);
   }
 
+  /**
+   * From now on this thread syncs segments, and blocks meanwhile. If pieces arrive on it too, they
+   * wake no other. Stop it before the shelf is closed.
+   */
+  public void syncSegmentsOn(Executor thread) {
+    inflow.syncOn(thread);
+  }
+
   /** Reads what the folder holds, in the background, and from then on keeps it tidy. */
   public void start(Retention retention) {
+    // A thread inherits its starter's priority, so the tidier must not be the one to start this.
+    writer.execute(() -> {});
     var packing = new Packing(catalogue, packer, () -> masking);
     var started =
-        new Tidying(catalogue, file, writer, inflow, journal, compression, packing, retention);
+        new Tidying(
+            catalogue, file, writer, settler, inflow, journal, compression, packing, retention);
     tidying = started;
     tidier.execute(() -> tidy(started, retention));
   }
@@ -246,13 +259,15 @@ public final class Shelf implements Holder, Closeable {
   @Override
   public void close() throws IOException {
     packer.shutdownNow();
-    List.of(tidier, reader, searchers, scanners, counters, indexer, writer, segmentWriters)
+    List.of(tidier, reader, searchers, scanners, counters, indexer, writer, segmentWriters, settler)
         .forEach(ExecutorService::shutdown);
     try {
       if (writer.awaitTermination(CLOSE_PATIENCE_MS, MILLISECONDS)) {
         file.close();
       }
-      if (segmentWriters.awaitTermination(CLOSE_PATIENCE_MS, MILLISECONDS)) {
+      if (segmentWriters.awaitTermination(CLOSE_PATIENCE_MS, MILLISECONDS)
+          && settler.awaitTermination(CLOSE_PATIENCE_MS, MILLISECONDS)
+          && inflow.isIdle()) {
         inflow.closeAll();
       }
       tidier.awaitTermination(CLOSE_PATIENCE_MS, MILLISECONDS);

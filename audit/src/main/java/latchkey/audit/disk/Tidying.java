@@ -27,6 +27,7 @@ final class Tidying implements Runnable {
   private final Catalogue catalogue;
   private final RotatingFile file;
   private final ExecutorService writer;
+  private final ExecutorService settler;
   private final Inflow inflow;
   private final Journal journal;
   private final Compression compression;
@@ -43,6 +44,7 @@ final class Tidying implements Runnable {
       Catalogue catalogue,
       RotatingFile file,
       ExecutorService writer,
+      ExecutorService settler,
       Inflow inflow,
       Journal journal,
       Compression compression,
@@ -55,6 +57,7 @@ final class Tidying implements Runnable {
     this.catalogue = catalogue;
     this.file = file;
     this.writer = writer;
+    this.settler = settler;
     this.retention = retention;
   }
 
@@ -82,7 +85,7 @@ final class Tidying implements Runnable {
     }
     if (retention.hasJournal()) {
       inflow.shareSyncs();
-      attempt("settle", inflow::settleJournal);
+      attempt("settle", () -> inflow.settleJournal(settler));
     }
     attempt("close", inflow::closeForsaken);
     attempt("prepare", retention::prepare);

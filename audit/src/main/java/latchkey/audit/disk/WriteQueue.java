@@ -70,23 +70,47 @@ final class WriteQueue<T> {
     }
   }
 
+  /**
+   * Whatever a group's callers have left for this thread, such as replies, comes before the next.
+   */
   private void run() {
-    for (List<Write<T>> group = take(); !group.isEmpty(); group = take()) {
+    do {
+      List<Write<T>> group = take();
       try {
         writer.write(group);
         group.forEach(write -> write.synced().complete(null));
       } catch (IOException e) {
         group.forEach(write -> write.synced().completeExceptionally(e));
       }
-      LockSupport.parkNanos(pauseNs.getAsLong());
+    } while (!yieldsTheThread() && hasMore());
+  }
+
+  /** A thread that is being stopped takes no more tasks, so this one must then write the rest. */
+  private boolean yieldsTheThread() {
+    try {
+      threads.execute(this::resume);
+      return true;
+    } catch (RejectedExecutionException _) {
+      return false;
     }
+  }
+
+  private void resume() {
+    LockSupport.parkNanos(pauseNs.getAsLong());
+    if (hasMore()) {
+      run();
+    }
+  }
+
+  private synchronized boolean hasMore() {
+    running = !queue.isEmpty();
+    return running;
   }
 
   private synchronized List<Write<T>> take() {
     List<Write<T>> taken = queue;
     queue = new ArrayList<>();
     queuedBytes = 0;
-    running = !taken.isEmpty();
     return taken;
   }
 }

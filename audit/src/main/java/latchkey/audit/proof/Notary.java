@@ -96,11 +96,16 @@ public final class Notary {
     }
   }
 
-  /** Call it with each batch, once that is on its way. The loop then has time for earlier ones. */
+  /**
+   * Call it with each batch. Earlier ones are hashed by a timer, which comes after the tasks that
+   * send this one, and so while it is being synced.
+   */
   public void wrote(Written written) {
     wroteAtMs = nowMs();
+    if (!unhashed.isEmpty()) {
+      loop.schedule(0, this::hashSettled);
+    }
     unhashed.add(new Unhashed(written, false));
-    hashSettled();
     lookSoon(LOOK_GAP_MS);
   }
 

@@ -46,7 +46,9 @@ public final class ManyRecords {
               var varied = new VariedRecords(stream, SHELLS_A_SECOND, startMs);
               IntStream.range(stream * FILES_A_STREAM, files)
                   .limit(FILES_A_STREAM)
-                  .forEach(it -> write(folder, it, varied, 9, (long) it * RECORDS_A_FILE, RECORDS_A_FILE));
+                  .forEach(
+                      it ->
+                          write(folder, it, varied, 9, (long) it * RECORDS_A_FILE, RECORDS_A_FILE));
             });
   }
 

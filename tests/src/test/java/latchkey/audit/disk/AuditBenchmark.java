@@ -141,6 +141,9 @@ public final class AuditBenchmark {
       copies.writers().tell(notes::note);
       shelf.start(new Keeping(notes));
       var service = new HolderService("west", shelf, copies, () -> leads, 1);
+      var syncing = new NettyLoop("audit-records");
+      shelf.syncSegmentsOn(syncing);
+      member.getValue().serveRecords(syncing, service);
       member.getValue().serveAudit(new NettyLoop("audit-member"), service);
     }
     var writers = new ArrayList<AuditWriter>();
