@@ -124,6 +124,11 @@ final class MemberAudit {
           }
 
           @Override
+          public boolean isSearched() {
+            return true;
+          }
+
+          @Override
           public boolean hasJournal() {
             return true;
           }

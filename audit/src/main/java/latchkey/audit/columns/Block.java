@@ -2,7 +2,7 @@ package latchkey.audit.columns;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import java.io.IOException;
 import java.util.Arrays;
@@ -13,11 +13,14 @@ import latchkey.audit.KeyFinder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Some thousands of a page's records, cut into {@linkplain Column columns}. It reads each stream
- * when that is first needed. For one thread.
+ * Some thousands of a page's records, cut into {@linkplain Column columns}. It decompresses each
+ * stream when that is first needed. For one thread.
  */
 final class Block {
-  private final ColumnPage.Source source;
+  private static final ThreadLocal<ZstdDecompressCtx> ZSTD =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
+
+  private final byte[] stored;
   private final Directory directory;
   private final @Nullable Pieces[] pieces = new Pieces[Column.COUNT];
   private final char[] @Nullable [] indexes = new char[Column.COUNT][];
@@ -26,13 +29,24 @@ final class Block {
   private long @Nullable [] places;
   private long @Nullable [] seqs;
 
-  Block(ColumnPage.Source source) throws IOException {
-    this.source = source;
-    directory = Directory.decode(source.read(0, Directory.BYTES));
+  Block(byte[] stored) throws DamagedException {
+    this.stored = stored;
+    directory = Directory.decode(Arrays.copyOf(stored, Directory.BYTES));
+    if (directory.offsetOf(Directory.STREAMS) != stored.length) {
+      throw new DamagedException("a block's streams do not fill it");
+    }
   }
 
   int rows() {
     return directory.rows();
+  }
+
+  /** Lets go of all that has been decompressed. */
+  void shed() {
+    Arrays.fill(pieces, null);
+    Arrays.fill(indexes, null);
+    forms = null;
+    times = places = seqs = null;
   }
 
   /** Throws if any stream's checksum is wrong. */
@@ -68,7 +82,7 @@ final class Block {
     if (wanted.isEmpty()) {
       return found;
     }
-    int[] counts = Arrays.stream(forms()).mapToInt(it -> it.counts()[column.number]).toArray();
+    int[] counts = countsOf(column);
     char[] formOf = indexes(Column.FORM);
     char[] index = indexes(column);
     for (int row = 0, next = 0; row < formOf.length; row++) {
@@ -79,6 +93,25 @@ final class Block {
       }
     }
     return found;
+  }
+
+  /** The distinct pieces that these rows have. */
+  BitSet piecesOf(Column column, BitSet rows) throws IOException {
+    var found = new BitSet();
+    int[] counts = countsOf(column);
+    char[] formOf = indexes(Column.FORM);
+    char[] index = indexes(column);
+    for (int row = 0, next = 0; row < rows.length(); next += counts[formOf[row++]]) {
+      for (int i = 0; rows.get(row) && i < counts[formOf[row]]; i++) {
+        found.set(index[next + i]);
+      }
+    }
+    return found;
+  }
+
+  /** By form, how many pieces a row has in the column. */
+  int[] countsOf(Column column) throws IOException {
+    return Arrays.stream(forms()).mapToInt(it -> it.counts()[column.number]).toArray();
   }
 
   /** The distinct commands that masking of this edition may change, if the page says. */
@@ -147,10 +180,12 @@ final class Block {
   }
 
   private byte[] stream(int stream) throws IOException {
-    byte[] frame = source.read(directory.offsetOf(stream), directory.storedBytes()[stream]);
+    int offset = directory.offsetOf(stream);
+    int length = directory.storedBytes()[stream];
     var plain = new byte[directory.plainBytes()[stream]];
     try {
-      if (Zstd.decompress(plain, frame) == plain.length) {
+      if (ZSTD.get().decompressByteArray(plain, 0, plain.length, stored, offset, length)
+          == plain.length) {
         return plain;
       }
     } catch (ZstdException e) {

@@ -75,7 +75,11 @@ final class BlockRows {
     Pieces commands = block.pieces(Column.COMMAND);
     BitSet unsettled = block.unsettledCommands(sifter.masking().edition());
     BitSet passing = unsettled == null ? new BitSet() : unsettled;
+    BitSet tried = rows.cardinality() < block.rows() ? block.piecesOf(Column.COMMAND, rows) : null;
     for (int i = 0; i < commands.count(); i++) {
+      if (tried != null && !tried.get(i)) {
+        continue;
+      }
       int from = commands.start(i);
       int to = commands.end(i);
       if (sifter.mayMatch(commands.text, from, to)

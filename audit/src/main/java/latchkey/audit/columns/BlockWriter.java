@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.zip.CRC32C;
 import latchkey.audit.Sifter;
 
 /** Gathers the rows of one {@link Block} after another. */
@@ -15,6 +16,12 @@ final class BlockWriter {
   private final Bytes times = new Bytes();
   private final Bytes places = new Bytes();
   private final Bytes seqs = new Bytes();
+
+  /** Of the lines as they were given, and their least and greatest time. */
+  final CRC32C sum = new CRC32C();
+
+  long oldestMs = Long.MAX_VALUE;
+  long newestMs = Long.MIN_VALUE;
   private long lastTimeMs;
   private long lastPlace;
   private long lastSeqLessPlace;
@@ -29,6 +36,8 @@ final class BlockWriter {
     lastPlace = place;
     lastSeqLessPlace = row.seq - place;
     rows++;
+    oldestMs = Math.min(oldestMs, row.timeMs);
+    newestMs = Math.max(newestMs, row.timeMs);
     columns[Column.FORM.number].add(row.form.array, 0, row.form.length);
     for (int i = 0; i < row.pieces; i++) {
       columns[row.columns[i]].add(text, row.starts[i], row.ends[i]);
@@ -53,7 +62,7 @@ final class BlockWriter {
     return bytes;
   }
 
-  /** Adds the block to the page, and starts another. */
+  /** Adds the block to the page. */
   void end(Bytes page, ZstdCompressCtx zstd, Sifter.Masking masking) {
     var streams = new Bytes[Directory.STREAMS];
     streams[Directory.TIMES] = times;
@@ -79,6 +88,13 @@ final class BlockWriter {
       page.length += directory.storedBytes()[i];
     }
     directory.encode(page.array, start);
+  }
+
+  /** Starts another block. */
+  void clear() {
+    sum.reset();
+    oldestMs = Long.MAX_VALUE;
+    newestMs = Long.MIN_VALUE;
     Arrays.stream(columns).forEach(Dictionary::clear);
     lastTimeMs = lastPlace = lastSeqLessPlace = 0;
     rows = times.length = places.length = seqs.length = 0;

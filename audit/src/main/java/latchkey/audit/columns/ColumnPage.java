@@ -24,13 +24,16 @@ public final class ColumnPage {
   /** A bit for each block. */
   public static final int EVERY_BLOCK = -1;
 
-  /** A magic number, and each block's length. */
-  public static final int HEAD_BYTES = Head.bytesFor(1 + BLOCKS);
+  /** A magic number, each block's length, and the two halves of each one's first and last time. */
+  public static final int HEAD_BYTES = Head.bytesFor(1 + 5 * BLOCKS);
 
-  static final int MAGIC = 0x4c4b_4331; // "LKC1"
+  private static final int TIMES_AT = Integer.BYTES * (1 + BLOCKS);
+
+  private static final int MAGIC = 0x4c4b_4331; // "LKC1"
 
   private final Source source;
   private final int[] lengths;
+  private final long[] times = new long[2 * BLOCKS];
   private final Block[] opened = new Block[BLOCKS];
 
   public ColumnPage(Source source) throws IOException {
@@ -40,6 +43,17 @@ public final class ColumnPage {
     if (!starts(head)) {
       throw new DamagedException("a page is of no known kind");
     }
+    ByteBuffer.wrap(head).position(TIMES_AT).asLongBuffer().get(times);
+  }
+
+  /** {@code times} has the least and the greatest of each block in turn. */
+  static void encodeHead(int[] lengths, long[] times, byte[] page) {
+    var head = ByteBuffer.allocate(HEAD_BYTES - Integer.BYTES);
+    head.asIntBuffer().put(MAGIC).put(lengths);
+    head.position(TIMES_AT).asLongBuffer().put(times);
+    var numbers = new int[head.capacity() / Integer.BYTES];
+    head.clear().asIntBuffer().get(numbers);
+    Head.encode(numbers, page, 0);
   }
 
   public static ColumnPage of(byte[] page) throws IOException {
@@ -61,30 +75,43 @@ public final class ColumnPage {
     return offsetOf(BLOCKS);
   }
 
+  public boolean has(int block) {
+    return lengths[block] > 0;
+  }
+
+  public long oldestMs(int block) {
+    return times[2 * block];
+  }
+
+  public long newestMs(int block) {
+    return times[2 * block + 1];
+  }
+
+  /** For any thread. The page does not keep what is read of it. */
+  public Selection rowsOf(int block) throws IOException {
+    return new Selection(List.of(open(block)));
+  }
+
   /** Throws if any checksum is wrong. */
   public void check() throws IOException {
-    for (Block block : blocks(EVERY_BLOCK)) {
+    for (Block block : blocks()) {
       block.check();
     }
   }
 
   public Selection everyRow() throws IOException {
-    return rowsOf(EVERY_BLOCK);
+    return new Selection(blocks());
   }
 
-  /** {@code wanted} has a bit for each block. */
-  public Selection rowsOf(int wanted) throws IOException {
-    return new Selection(blocks(wanted));
+  Block open(int block) throws IOException {
+    return new Block(source.read(offsetOf(block), lengths[block]));
   }
 
-  List<Block> blocks(int wanted) throws IOException {
+  private List<Block> blocks() throws IOException {
     var blocks = new ArrayList<Block>();
     for (int number = 0; number < BLOCKS; number++) {
-      if ((wanted >>> number & 1) != 0 && lengths[number] > 0) {
-        if (opened[number] == null) {
-          int start = offsetOf(number);
-          opened[number] = new Block((offset, length) -> source.read(start + offset, length));
-        }
+      if (has(number)) {
+        opened[number] = opened[number] == null ? open(number) : opened[number];
         blocks.add(opened[number]);
       }
     }

@@ -4,6 +4,7 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import latchkey.audit.Extent;
@@ -50,7 +51,6 @@ public final class ColumnWriter implements AutoCloseable {
   private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(LEVEL).setChecksum(true);
   private final Row row = new Row();
   private final Bytes page = new Bytes();
-  private final CRC32C sum = new CRC32C();
   private int rows;
 
   /** It will be given these records. */
@@ -69,13 +69,14 @@ public final class ColumnWriter implements AutoCloseable {
 
   /** Takes whole lines, about a megabyte of them at most. */
   public void add(byte[] lines, int length) throws UnusualLineException {
-    sum.update(lines, 0, length);
     try {
       for (int start = 0, end; start < length; start = end + 1) {
         end = Bytes.find(lines, '\n', start, length);
         row.read(lines, start, end);
         int slice = Math.min(slices - 1, (int) ((long) rows * slices / rowsInPage));
-        blocks[slice * lanes + (row.deviceHash >>> 1) % lanes].add(row, lines, rows++);
+        BlockWriter block = blocks[slice * lanes + (row.deviceHash >>> 1) % lanes];
+        block.add(row, lines, rows++);
+        block.sum.update(lines, start, Math.min(end + 1, length) - start);
       }
     } catch (IndexOutOfBoundsException | DateTimeException _) {
       throw new UnusualLineException();
@@ -98,26 +99,26 @@ public final class ColumnWriter implements AutoCloseable {
    * @param endOfBlock is run {@link ColumnPage#BLOCKS} times, after each block's keys are named
    */
   public byte[] endPage(KeyFinder keys, Runnable endOfBlock) throws UnusualLineException {
-    byte[] bytes = encode();
-    var printed = new CRC32C();
-    try {
-      var readBack = ColumnPage.of(bytes);
-      readBack.everyRow().print(printed::update, Integer.MAX_VALUE);
-      for (int number = 0; number < ColumnPage.BLOCKS; number++) {
-        for (Block block : readBack.blocks(1 << number)) {
-          block.nameKeys(keys);
-        }
-        endOfBlock.run();
+    var lengths = new int[ColumnPage.BLOCKS];
+    var times = new long[2 * ColumnPage.BLOCKS];
+    page.length = 0;
+    page.reserve(ColumnPage.HEAD_BYTES);
+    page.length = ColumnPage.HEAD_BYTES;
+    for (int i = 0; i < ColumnPage.BLOCKS; i++) {
+      if (i < blocks.length) {
+        int start = page.length;
+        blocks[i].end(page, zstd, masking);
+        readBack(Arrays.copyOfRange(page.array, start, page.length), blocks[i].sum, keys);
+        lengths[i] = page.length - start;
+        times[2 * i] = blocks[i].oldestMs;
+        times[2 * i + 1] = blocks[i].newestMs;
+        blocks[i].clear();
       }
-    } catch (IOException _) {
-      throw new UnusualLineException();
+      endOfBlock.run();
     }
-    if (printed.getValue() != sum.getValue()) {
-      throw new UnusualLineException();
-    }
-    sum.reset();
+    ColumnPage.encodeHead(lengths, times, page.array);
     rows = 0;
-    return bytes;
+    return Arrays.copyOf(page.array, page.length);
   }
 
   @Override
@@ -125,16 +126,19 @@ public final class ColumnWriter implements AutoCloseable {
     zstd.close();
   }
 
-  private byte[] encode() {
-    var head = new int[1 + ColumnPage.BLOCKS];
-    head[0] = ColumnPage.MAGIC;
-    page.length = ColumnPage.HEAD_BYTES;
-    for (int i = 0; i < blocks.length; i++) {
-      int start = page.length;
-      blocks[i].end(page, zstd, masking);
-      head[1 + i] = page.length - start;
+  /** One block fits in a CPU's cache. A row's number rests on its place, so that is checked too. */
+  private static void readBack(byte[] stored, CRC32C given, KeyFinder keys)
+      throws UnusualLineException {
+    var printed = new CRC32C();
+    try {
+      var block = new Block(stored);
+      new Selection(List.of(block)).print(printed::update, Integer.MAX_VALUE);
+      block.nameKeys(keys);
+    } catch (IOException _) {
+      throw new UnusualLineException();
     }
-    Head.encode(head, page.array, 0);
-    return Arrays.copyOf(page.array, page.length);
+    if (printed.getValue() != given.getValue()) {
+      throw new UnusualLineException();
+    }
   }
 }

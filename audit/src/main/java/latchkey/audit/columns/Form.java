@@ -1,7 +1,6 @@
 package latchkey.audit.columns;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import latchkey.audit.Stored;
 
 /**
@@ -13,14 +12,22 @@ import latchkey.audit.Stored;
  */
 record Form(String fields, int[] places, int[] counts) {
   static Form of(String text) {
-    int[] places =
-        IntStream.range(0, text.length()).filter(at -> text.charAt(at) < Column.COUNT).toArray();
+    var fields = new StringBuilder(text.length());
+    var places = new int[text.length()];
     var counts = new int[Column.COUNT];
     counts[Column.FORM.number] = 1;
-    Arrays.stream(places).forEach(at -> counts[text.charAt(at)]++);
-    var fields = new StringBuilder();
-    text.chars().filter(it -> it >= Column.COUNT).forEach(fields::appendCodePoint);
-    return new Form(fields.toString(), places, counts);
+    int found = 0;
+    int copied = 0;
+    for (int at = 0; at < text.length(); at++) {
+      if (text.charAt(at) < Column.COUNT) {
+        counts[text.charAt(at)]++;
+        places[found++] = at;
+        fields.append(text, copied, at);
+        copied = at + 1;
+      }
+    }
+    fields.append(text, copied, text.length());
+    return new Form(fields.toString(), Arrays.copyOf(places, found), counts);
   }
 
   String field(String name) {

@@ -4,7 +4,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import latchkey.audit.Counter;
 import latchkey.audit.DamagedException;
@@ -52,19 +51,19 @@ public final class Selection {
     }
   }
 
-  /** Keeps about so many of the oldest. If it drops any, it gives the time from which it does. */
-  public OptionalLong keepOldest(int count) throws IOException {
-    if (count() <= count) {
-      return OptionalLong.empty();
-    }
+  /** The times of its rows, in no order. */
+  public long[] times() throws IOException {
     var times = LongStream.builder();
     for (BlockRows block : left()) {
       long[] all = block.block.times();
       block.rows.stream().forEach(row -> times.add(all[row]));
     }
-    long endMs = times.build().sorted().toArray()[count] + 1;
-    keepPeriod(Long.MIN_VALUE, endMs);
-    return OptionalLong.of(endMs);
+    return times.build().toArray();
+  }
+
+  /** Lets go of all that has been decompressed, and keeps the choice of rows. */
+  public void shed() {
+    blocks.forEach(it -> it.block.shed());
   }
 
   /** Counts those that its census takes. */
@@ -119,6 +118,9 @@ public final class Selection {
 
   /** For each place in the page, the index of the block whose row is to be printed there, or -1. */
   private static byte[] turnsOf(List<BlockRows> left) throws IOException {
+    if (left.size() == 1) {
+      return new byte[left.getFirst().rows.cardinality()];
+    }
     int end = 0;
     for (BlockRows block : left) {
       end = Math.max(end, (int) block.block.places()[block.rows.length() - 1] + 1);

@@ -25,6 +25,7 @@ import latchkey.audit.columns.ColumnPage;
 import latchkey.audit.columns.ColumnWriter;
 import latchkey.wire.Codec;
 import latchkey.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A closed file, compressed and indexed.
@@ -43,6 +44,8 @@ final class Archive implements Pages {
   private record PageRanges(List<Ranges> list) {}
 
   private record Summary(Extent extent, int tableLength) {}
+
+  private record Answer(List<Key> keys, BitSet parts) {}
 
   private static final Codec<Table> TABLE = Codec.of(Table.class);
   private static final Codec<PageRanges> PAGE_RANGES = Codec.of(PageRanges.class);
@@ -64,6 +67,7 @@ final class Archive implements Pages {
   private final int pages;
 
   private final Encoding encoding;
+  private volatile @Nullable Answer answer;
 
   private Archive(FileChannel file, Encoding encoding) throws IOException {
     this.file = file;
@@ -151,18 +155,29 @@ final class Archive implements Pages {
     file.close();
   }
 
+  /** The hashes of its keys that belong in this part of a {@link KeyIndex}. */
+  IntStream hashesIn(int part) throws IOException {
+    return KeyIndex.hashesIn(part, section(part), pages * partsInPage());
+  }
+
   /** The index of a file by column counts each block as a page. */
   private int partsInPage() {
     return encoding == Encoding.COLUMNS ? ColumnPage.BLOCKS : 1;
   }
 
+  /** A search asks once for the pages, and again for each one's blocks. */
   private BitSet partsWith(List<Key> keys) throws IOException {
+    Answer last = answer;
+    if (last != null && last.keys().equals(keys)) {
+      return last.parts();
+    }
     int parts = pages * partsInPage();
     var found = new BitSet();
     found.set(0, parts);
     for (Key key : keys) {
       found.and(KeyIndex.lookUp(key, section(KeyIndex.partOf(key)), parts));
     }
+    answer = new Answer(keys, found);
     return found;
   }
 
@@ -199,7 +214,7 @@ final class Archive implements Pages {
     return Frames.read(file, offset, length, true);
   }
 
-  private static <T> T decode(Codec<T> codec, byte[] bytes) throws DamagedException {
+  static <T> T decode(Codec<T> codec, byte[] bytes) throws DamagedException {
     try {
       return codec.decode(bytes);
     } catch (MalformedException e) {

@@ -51,6 +51,7 @@ final class Catalogue {
   private volatile boolean numbering;
 
   private final FileNumbers numbers;
+  private long changes;
 
   Catalogue(Path folder) {
     this.folder = folder;
@@ -247,7 +248,13 @@ final class Catalogue {
     }
   }
 
+  /** It differs whenever a closed file has come, gone or been replaced. */
+  synchronized long changes() {
+    return changes;
+  }
+
   private synchronized void add(Volume volume) {
+    changes++;
     closed.put(nameOf(volume.path()), volume);
     heldInClosed = heldInClosed == null ? null : heldInClosed.plus(volume.extent().ranges());
   }
@@ -286,6 +293,7 @@ final class Catalogue {
   }
 
   synchronized void forget(Volume volume) {
+    changes++;
     closed.remove(nameOf(volume.path()), volume);
     growing.remove(nameOf(volume.path()), volume);
     heldInClosed = null;

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import latchkey.audit.Key;
 import latchkey.audit.KeyFinder;
 import latchkey.wire.Codec;
@@ -15,7 +16,7 @@ import latchkey.wire.Codec;
 final class KeyIndex extends KeyFinder {
   static final int PARTS = 256;
 
-  private static final int HASH_BITS = 22;
+  static final int HASH_BITS = 22;
   private static final int HASHES_IN_PART = (1 << HASH_BITS) / PARTS;
 
   /** The gaps between the sorted values of {@code hash * pages + page}. Most take one byte. */
@@ -94,6 +95,21 @@ final class KeyIndex extends KeyFinder {
       }
     }
     return found;
+  }
+
+  /** The distinct hashes in the part of this number, in order. */
+  static IntStream hashesIn(int number, byte[] part, int pages) {
+    var hashes = IntStream.builder();
+    long value = 0;
+    long last = -1;
+    for (Gap gap : PART.decode(part).gaps()) {
+      value += gap.size();
+      if (value / pages != last) {
+        last = value / pages;
+        hashes.add(number * HASHES_IN_PART + (int) last);
+      }
+    }
+    return hashes.build();
   }
 
   /** Of a key as a {@link KeyFinder} gives it. */

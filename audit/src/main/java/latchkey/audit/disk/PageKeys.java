@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that searches have seen in the pages of a file, so that later ones can skip pages. A
- * quiet server's segment has no index for an hour, and a crowd of servers leaves thousands of small
- * archives. It is forgotten if memory is short. For any thread.
+ * quiet server's segment has no index for an hour. It is forgotten if memory is short. For any
+ * thread.
  */
 final class PageKeys {
   /** The sorted 16-bit hashes of a page's keys, when it had this length. */
@@ -56,7 +56,7 @@ final class PageKeys {
     return false;
   }
 
-  boolean knows(Page page) {
+  private boolean knows(Page page) {
     return seen(page) != null;
   }
 
@@ -66,7 +66,7 @@ final class PageKeys {
     }
   }
 
-  void learn(Page page, BitSet found) {
+  private void learn(Page page, BitSet found) {
     var hashes = new char[found.cardinality()];
     for (int i = 0, hash = -1; i < hashes.length; i++) {
       hash = found.nextSetBit(hash + 1);
@@ -75,7 +75,7 @@ final class PageKeys {
     keep(page, new Seen(page.length(), hashes));
   }
 
-  static BitSet hashesIn(byte[] lines) {
+  private static BitSet hashesIn(byte[] lines) {
     var found = new BitSet(Character.MAX_VALUE + 1);
     new KeyFinder() {
       @Override

@@ -30,6 +30,11 @@ public interface Retention {
     return false;
   }
 
+  /** Whether the folder is searched, and so needs indexes across its files. */
+  default boolean isSearched() {
+    return false;
+  }
+
   /** Whether large archives are written again, by column. */
   default boolean packs() {
     return false;

@@ -1,251 +1,215 @@
 package latchkey.audit.disk;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
-import static java.util.Objects.requireNonNullElseGet;
+import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import latchkey.audit.Extent;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import latchkey.audit.Found;
-import latchkey.audit.Key;
-import latchkey.audit.KeyFinder;
-import latchkey.audit.Page;
 import latchkey.audit.Place;
 import latchkey.audit.Results;
 import latchkey.audit.Search;
 import latchkey.audit.Sifter;
 import latchkey.audit.Stored;
 import latchkey.audit.columns.Selection;
+import latchkey.audit.disk.PartReader.Matches;
 
 /**
- * One search of one folder. It reads pages in the order of their oldest records, so at any moment
- * it has found everything that is older than the next page, and can stop there.
+ * One search of one folder. It reads {@linkplain Part parts} in the order of their oldest records,
+ * so at any moment it has found everything that is older than the next part, and can stop there.
  */
 final class Scan implements Closeable {
-  private static final int PAGES_AT_ONCE = 16;
-  private static final int MOST_OPENED_AHEAD = 64;
+  /** So many files are opened, or parts read, by the helpers together. */
+  private static final int AT_ONCE = 16;
 
   private record Source(Volume volume, long oldestMs) {}
 
-  private record Unread(Volume volume, Pages file, Page page) {
-    long oldestMs() {
-      return page.extent().oldestMs();
-    }
-
-    boolean isByColumn() {
-      return file.encoding() == Encoding.COLUMNS;
-    }
+  private interface Task<T, R> {
+    R run(T item) throws IOException;
   }
-
-  /** A page's results, which lack any from {@code endMs} on. */
-  private record Read(List<Stored> records, OptionalLong endMs) {}
 
   private final Catalogue catalogue;
   private final Search search;
   private final Executor helpers;
+  private final PartReader reader;
   private final Results results;
   private final Deque<Source> unopened;
-  private final PriorityQueue<Unread> unread = new PriorityQueue<>(comparingLong(Unread::oldestMs));
+  private final PriorityQueue<Part> unread = new PriorityQueue<>(comparingLong(Part::oldestMs));
+  private final List<Matches> unprinted = new ArrayList<>();
 
-  /** How many pages of each open file are still to be read. */
-  private final IdentityHashMap<Pages, Integer> open = new IdentityHashMap<>();
+  /** How many parts of each open file are still to be read. Its lock guards it. */
+  private final Map<Pages, Integer> open = new IdentityHashMap<>();
 
-  /** Text that each result has, if it is put in lower case. It is empty if there are no keys. */
-  private final String clue;
-
-  private final Sifter.Masking masking;
-
-  /** Whether a few pages may fill the results, so that reading many at once would be a waste. */
-  private boolean isDense = true;
-
-  private int openedAhead;
-
-  /** Those that no helper is using. */
-  private final Queue<Sifter> sifters = new ConcurrentLinkedQueue<>();
+  /** The times of the oldest results, printed or not. */
+  private long[] oldestTimes = {};
 
   Scan(Catalogue catalogue, Search search, Sifter.Masking masking, Executor helpers) {
-    this.masking = masking;
     this.catalogue = catalogue;
     this.search = search;
     this.helpers = helpers;
-
+    reader = new PartReader(search, masking);
     results = new Results(search.limit());
     unopened =
         new ArrayDeque<>(
             catalogue.all().stream()
                 .filter(it -> search.spans(it.extent().oldestMs(), it.extent().newestMs()))
-                .filter(it -> it.mayHave(search.keys()))
+                .filter(FileIndex.mayHave(search.keys()))
                 .map(it -> new Source(it, it.extent().oldestMs()))
                 .sorted(comparingLong(Source::oldestMs))
                 .toList());
-    String name = search.keys().stream().min(comparing(Key::kind)).map(Key::name).orElse("");
-    clue = KeyFinder.roughly(name.getBytes(ISO_8859_1));
   }
 
   /** Once the time is up it ends the page early, but not before it has made some progress. */
   Found run(long endNs) throws IOException {
     while (!unopened.isEmpty() || !unread.isEmpty()) {
-      Place reached = Place.before(Math.min(nextFileMs(), nextPageMs()));
+      Place reached = Place.before(Math.min(nextFileMs(), nextPartMs()));
       boolean late = System.nanoTime() - endNs > 0 && reached.compareTo(search.after()) > 0;
       if (late || !results.wants(reached)) {
         results.endAt(reached);
         break;
       }
-      if (nextFileMs() <= nextPageMs() || mayOpenAhead()) {
-        open(unopened.remove().volume());
+      if (nextFileMs() <= nextPartMs() || (unread.size() < AT_ONCE && wants(nextFileMs()))) {
+        openSome();
       } else {
         readSome();
       }
     }
+    inParallel(unprinted, it -> it.part().volume(), this::print)
+        .forEach(records -> records.forEach(results::add));
     return results.page();
   }
 
   @Override
   public void close() throws IOException {
-    for (Pages file : open.keySet()) {
-      file.close();
+    synchronized (open) {
+      for (Pages file : open.keySet()) {
+        file.close();
+      }
     }
-  }
-
-  /** A rare key is in one page of a file at most, and the helpers need several pages at once. */
-  private boolean mayOpenAhead() {
-    return !isDense
-        && !unopened.isEmpty()
-        && unread.size() < PAGES_AT_ONCE
-        && ++openedAhead <= MOST_OPENED_AHEAD;
   }
 
   private long nextFileMs() {
     return unopened.isEmpty() ? Long.MAX_VALUE : unopened.element().oldestMs();
   }
 
-  private long nextPageMs() {
+  private long nextPartMs() {
     return unread.isEmpty() ? Long.MAX_VALUE : unread.element().oldestMs();
   }
 
-  private void open(Volume volume) throws IOException {
+  private boolean wants(long timeMs) {
+    return timeMs < results.endMs() && results.wants(Place.before(timeMs));
+  }
+
+  private void openSome() throws IOException {
+    var taken = new ArrayList<Volume>();
+    do {
+      taken.add(unopened.remove().volume());
+    } while (taken.size() < AT_ONCE && wants(nextFileMs()));
+    inParallel(taken, it -> it, this::open).forEach(unread::addAll);
+  }
+
+  private List<Part> open(Volume volume) throws IOException {
+    Pages file = volume.open();
+    hold(file, 1);
+    List<Part> parts = Part.allIn(volume, file, search);
+    hold(file, parts.size() - 1);
+    return parts;
+  }
+
+  private void readSome() throws IOException {
+    var taken = new ArrayList<Part>();
+    do {
+      taken.add(unread.remove());
+    } while (taken.size() < AT_ONCE && wants(nextPartMs()));
+    long untilMs = Math.min(search.untilMs(), results.endMs());
+    List<Matches> all = inParallel(taken, Part::volume, it -> reader.read(it, untilMs));
+    for (Matches matches : all) {
+      hold(matches.part().file(), -1);
+      if (matches.rows() != null) {
+        unprinted.add(matches);
+      }
+    }
+    endAfterTheOldest(all);
+    all.forEach(matches -> matches.records().forEach(results::add));
+  }
+
+  /** The results count only printed records, so this ends the page where the rest would fill it. */
+  private void endAfterTheOldest(List<Matches> more) {
+    if (unprinted.isEmpty()) {
+      return;
+    }
+    LongStream added = more.stream().flatMapToLong(it -> LongStream.of(it.times()));
+    oldestTimes = LongStream.concat(LongStream.of(oldestTimes), added).toArray();
+    if (oldestTimes.length > search.limit()) {
+      Arrays.sort(oldestTimes);
+      results.endAt(Place.before(oldestTimes[search.limit()] + 1));
+      oldestTimes = Arrays.copyOf(oldestTimes, search.limit());
+    }
+  }
+
+  private List<Stored> print(Matches matches) throws IOException {
+    Selection rows = requireNonNull(matches.rows());
+    rows.keepPeriod(Long.MIN_VALUE, results.endMs());
+    List<Stored> records = reader.print(rows);
+    rows.shed();
+    return records;
+  }
+
+  /** Closes the file once no part of it is left. */
+  private void hold(Pages file, int parts) throws IOException {
+    synchronized (open) {
+      if (open.merge(file, parts, Integer::sum) == 0) {
+        open.remove(file);
+        file.close();
+      }
+    }
+  }
+
+  /** It waits for all even if one fails, since the files are closed next. */
+  private <T, R> List<R> inParallel(List<T> items, Function<T, Volume> volumeOf, Task<T, R> task)
+      throws IOException {
+    var started = new ArrayList<CompletableFuture<R>>();
     try {
-      Pages file = volume.open();
-      open.put(file, 1);
-      if (!search.keys().isEmpty()) {
-        volume.searched(file);
+      for (T item : items) {
+        started.add(
+            CompletableFuture.supplyAsync(
+                () -> attempt(task, item, volumeOf.apply(item)), helpers));
       }
-      for (Page page : file.with(search.keys())) {
-        if (search.spans(page.extent().oldestMs(), page.extent().newestMs())) {
-          unread.add(new Unread(volume, file, page));
-          open.merge(file, 1, Integer::sum);
-        }
+    } finally {
+      CompletableFuture.allOf(started.toArray(CompletableFuture<?>[]::new))
+          .exceptionally(_ -> null)
+          .join();
+    }
+    try {
+      return started.stream().map(CompletableFuture::join).toList();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof UncheckedIOException unread) {
+        throw unread.getCause();
       }
-      release(file);
-    } catch (IOException e) {
-      catalogue.unreadable(volume, e);
       throw e;
     }
   }
 
-  private void readSome() throws IOException {
-    openedAhead = 0;
-    var taken = new ArrayList<Unread>();
-    for (int weight = 0;
-        !unread.isEmpty()
-            && weight < PAGES_AT_ONCE
-            && results.wants(Place.before(nextPageMs())); ) {
-      taken.add(unread.remove());
-      boolean nextIsNeeded = nextPageMs() <= search.after().timeMs();
-      weight +=
-          !taken.getLast().isByColumn() || !isDense
-              ? 1
-              : nextIsNeeded ? PAGES_AT_ONCE / 4 : PAGES_AT_ONCE;
-    }
-    long untilMs = Math.min(search.untilMs(), results.endMs());
-    var reads =
-        taken.stream()
-            .map(it -> CompletableFuture.supplyAsync(() -> read(it, untilMs), helpers))
-            .toList();
-    int found = 0;
-    for (CompletableFuture<Read> read : reads) {
-      read.join().endMs().ifPresent(endMs -> results.endAt(Place.before(endMs)));
-      read.join().records().forEach(results::add);
-      found += read.join().records().size();
-    }
-    isDense = found > taken.size() * (search.limit() / PAGES_AT_ONCE);
-    for (Unread each : taken) {
-      release(each.file());
-    }
-  }
-
-  private void release(Pages file) throws IOException {
-    if (open.merge(file, -1, Integer::sum) == 0) {
-      open.remove(file);
-      file.close();
-    }
-  }
-
-  private Read read(Unread it, long untilMs) {
+  private <T, R> R attempt(Task<T, R> task, T item, Volume volume) {
     try {
-      Sifter sifter = requireNonNullElseGet(sifters.poll(), () -> new Sifter(search, masking));
-      Read read = it.isByColumn() ? readColumns(it, sifter, untilMs) : readLines(it, sifter);
-      sifters.add(sifter);
-      return read;
+      return task.run(item);
     } catch (IOException e) {
-      catalogue.unreadable(it.volume(), e);
+      catalogue.unreadable(volume, e);
       throw new UncheckedIOException(e);
     }
-  }
-
-  private Read readLines(Unread it, Sifter sifter) throws IOException {
-    byte[] lines = it.file().read(it.page());
-    if (!search.keys().isEmpty()) {
-      it.file().learn(it.page(), lines);
-    }
-    return new Read(matches(lines, sifter), OptionalLong.empty());
-  }
-
-  private Read readColumns(Unread it, Sifter sifter, long untilMs) throws IOException {
-    Selection rows =
-        it.file().columns(it.page()).rowsOf(it.file().blocksWith(search.keys(), it.page()));
-    Extent extent = it.page().extent();
-    if (extent.oldestMs() < search.after().timeMs() || extent.newestMs() >= untilMs) {
-      rows.keepPeriod(search.after().timeMs(), untilMs);
-    }
-    for (Key key : search.keys()) {
-      rows.keep(key);
-    }
-    rows.keep(sifter);
-    OptionalLong endMs = rows.keepOldest(search.limit());
-    List<Stored> records = Stored.parseAll(new String(rows.lines(), ISO_8859_1));
-    return new Read(records.stream().filter(search::spans).toList(), endMs);
-  }
-
-  /** Few of a page's lines are wanted, so only those that have a clue and pass are parsed. */
-  private List<Stored> matches(byte[] page, Sifter sifter) {
-    var found = new ArrayList<Stored>();
-    var text = new String(page, ISO_8859_1);
-    String sought = clue.isEmpty() ? sifter.clue() : clue;
-    String among = clue.isEmpty() ? text : KeyFinder.roughly(page);
-    int end = 0;
-    for (int at; (at = among.indexOf(sought, end)) >= 0 && (end = among.indexOf('\n', at)) >= 0; ) {
-      int start = text.lastIndexOf('\n', at) + 1;
-      Stored record =
-          sifter.passes(page, text, start, end) ? Stored.parse(text.substring(start, end)) : null;
-      if (record != null && search.matches(record)) {
-        found.add(record);
-      }
-    }
-    return found;
   }
 }

@@ -134,9 +134,19 @@ public final class Shelf implements Holder, Closeable {
     // A thread inherits its starter's priority, so the tidier must not be the one to start this.
     writer.execute(() -> {});
     var packing = new Packing(catalogue, packer, () -> masking);
+    var indexing = new Indexing(catalogue, packer);
     var started =
         new Tidying(
-            catalogue, file, writer, settler, inflow, journal, compression, packing, retention);
+            catalogue,
+            file,
+            writer,
+            settler,
+            inflow,
+            journal,
+            compression,
+            packing,
+            indexing,
+            retention);
     tidying = started;
     tidier.execute(() -> tidy(started, retention));
   }

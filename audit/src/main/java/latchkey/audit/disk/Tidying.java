@@ -32,6 +32,7 @@ final class Tidying implements Runnable {
   private final Journal journal;
   private final Compression compression;
   private final Packing packing;
+  private final Indexing indexing;
   private final Retention retention;
   private volatile boolean loaded;
   private boolean liveIsLoaded;
@@ -49,8 +50,10 @@ final class Tidying implements Runnable {
       Journal journal,
       Compression compression,
       Packing packing,
+      Indexing indexing,
       Retention retention) {
     this.packing = packing;
+    this.indexing = indexing;
     this.inflow = inflow;
     this.journal = journal;
     this.compression = compression;
@@ -102,6 +105,9 @@ final class Tidying implements Runnable {
     }
     if (retention.packs()) {
       attempt("pack", packing::step);
+    }
+    if (retention.isSearched()) {
+      attempt("index", indexing::step);
     }
   }
 

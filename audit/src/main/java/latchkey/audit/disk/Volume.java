@@ -11,12 +11,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
 import latchkey.audit.DamagedException;
 import latchkey.audit.Extent;
@@ -26,6 +24,7 @@ import latchkey.audit.Piece;
 import latchkey.audit.Stored;
 import latchkey.audit.Tail;
 import latchkey.linux.FileWriters;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One file of records through its life: live or growing, closed, and then compressed with an index.
@@ -36,17 +35,7 @@ final class Volume {
   /** Where the kernel does not say who writes a file, it is whole once it has rested this long. */
   private static final long REST_MS = 600_000;
 
-  /**
-   * The keys of an archive of up to this size are remembered once it has been searched so often.
-   */
-  private static final long SMALL_BYTES = 128 << 10;
-
-  private static final int SEARCHES_BEFORE_LEARNING = 3;
-
-  /** Stands for all of a small archive's pages among its {@link PageKeys}. */
-  private static final Page WHOLE = new Page(-1, 0, Extent.EMPTY);
-
-  private final AtomicInteger searches = new AtomicInteger();
+  private volatile FileIndex.@Nullable Entry entry;
   private volatile Path path;
   private volatile Extent extent = Extent.EMPTY;
   private volatile boolean hasUnnumbered;
@@ -315,27 +304,22 @@ final class Volume {
     return new UnindexedPages(openFile(), List.copyOf(pages), sums, encoding(), keys);
   }
 
-  /** False only if it is known to lack one of these. It touches no file. */
+  /** False only if earlier searches have shown that it lacks one of these. It touches no file. */
   boolean mayHave(List<Key> wanted) {
-    return indexed ? keys.mayHave(WHOLE, wanted) : aPageMayHave(wanted);
+    return indexed || aPageMayHave(wanted);
   }
 
   private synchronized boolean aPageMayHave(List<Key> wanted) {
     return pages.isEmpty() || keys.anyMayHave(pages, wanted);
   }
 
-  /** Takes the file that a search for keys has opened. */
-  void searched(Pages file) throws IOException {
-    if (file instanceof Archive
-        && closedBytes <= SMALL_BYTES
-        && searches.incrementAndGet() >= SEARCHES_BEFORE_LEARNING
-        && !keys.knows(WHOLE)) {
-      var found = new BitSet();
-      for (Page page : file.with(List.of())) {
-        found.or(PageKeys.hashesIn(file.read(page)));
-      }
-      keys.learn(WHOLE, found);
-    }
+  /** Its place in an index across files, if it has one. */
+  FileIndex.@Nullable Entry entry() {
+    return entry;
+  }
+
+  void enter(FileIndex.@Nullable Entry place) {
+    entry = place;
   }
 
   /** Writes the archive that is to take a closed file's place. */

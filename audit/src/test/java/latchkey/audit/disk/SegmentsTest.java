@@ -327,7 +327,9 @@ class SegmentsTest {
       for (int number = 1; number <= 10; number++) {
         assertThat(countOf("r" + number, catalogue)).isOne();
       }
-      assertThat(volume.mayHave(device("r11"))).isFalse();
+      try (Pages pages = volume.open()) {
+        assertThat(pages.with(device("r11"))).isEmpty();
+      }
     }
   }
 

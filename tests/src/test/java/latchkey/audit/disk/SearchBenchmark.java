@@ -65,14 +65,20 @@ public final class SearchBenchmark {
     }
     try (var shelf = new Shelf(folder, 128 << 20, Space::of)) {
       shelf.siftWith(Remasking.OF_COMMANDS);
-      shelf.start(new Retention() {});
+      shelf.start(
+          new Retention() {
+            @Override
+            public boolean isSearched() {
+              return Boolean.parseBoolean(System.getProperty("indexed", "true"));
+            }
+          });
       while (shelf.stock().handle((_, failure) -> failure != null).join()) {
         Thread.sleep(50);
       }
       long records = shelf.stock().join().held().count();
       long bytes = filesIn(folder).stream().mapToLong(it -> it.toFile().length()).sum();
       System.out.printf("%d records, %.1f bytes each%n", records, (double) bytes / records);
-      Thread.sleep(Long.getLong("restMs", 0));
+      awaitIndexes(folder);
       for (Trial trial : TRIALS) {
         if (isChosen(trial.name())) {
           time(shelf, folder, trial);
@@ -82,6 +88,13 @@ public final class SearchBenchmark {
         count(shelf);
       }
     }
+  }
+
+  private static void awaitIndexes(Path folder) throws Exception {
+    do {
+      Thread.sleep(1000);
+    } while (System.currentTimeMillis() - folder.toFile().lastModified() < 2000
+        || Files.exists(folder.resolve("keys.draft")));
   }
 
   private static boolean isChosen(String name) {
