@@ -1,6 +1,5 @@
 package latchkey.audit.disk;
 
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -52,7 +51,7 @@ final class Scan implements Closeable {
   private final List<Matches> unprinted = new ArrayList<>();
 
   /** How many parts of each open file are still to be read. Its lock guards it. */
-  private final Map<Pages, Integer> open = new IdentityHashMap<>();
+  private final IdentityHashMap<Pages, Integer> open = new IdentityHashMap<>();
 
   /** The times of the oldest results, printed or not. */
   private long[] oldestTimes = {};
