@@ -23,7 +23,7 @@ import latchkey.model.estate.Account;
 import latchkey.model.estate.Edit;
 import latchkey.model.estate.Estate;
 import latchkey.model.estate.FormerNames;
-import latchkey.model.estate.LostVetoes;
+import latchkey.model.estate.LostVeto;
 import latchkey.model.marks.Mark;
 import latchkey.model.marks.Marks;
 import latchkey.model.marks.Subject;
@@ -36,7 +36,7 @@ import latchkey.wire.Since;
  * record that an admin has meanwhile made the same as the witness's is left alone.
  *
  * @param index that of the witness, in the lost directory's numbering
- * @param marks locks, and revocations of keys
+ * @param marks locks, and revocations of keys and devices
  * @param accounts as the witness has them, where that is not as they were restored. They are locked
  * @param removedAccounts those among them that are known to have been removed. They are removed
  * @param devices those that were removed, renamed or moved. They are locked
@@ -49,6 +49,7 @@ import latchkey.wire.Since;
  * @param locked the sorted hashes of the witness's locks, in the last piece
  * @param exact present if the witness has {@link Feature#EXACT_LATE_DENIALS}. Its hashes of locks
  *     then cover their indexes, and its prints of devices their upstreams
+ * @param vetoes the witness's, where their grants are not as they were restored
  */
 record LateDenials(
     long index,
@@ -62,7 +63,8 @@ record LateDenials(
     @Since(4) boolean more,
     @Since(4) List<Account> admins,
     @Since(5) Optional<long[]> locked,
-    @Since(6) Optional<Exact> exact) {
+    @Since(6) Optional<Exact> exact,
+    @Since(7) List<LostVeto> vetoes) {
 
   /**
    * @param locks those among the marks, with their indexes
@@ -141,7 +143,8 @@ record LateDenials(
               true,
               List.of(),
               Optional.empty(),
-              exact.map(_ -> new Exact(List.of(), List.of(), List.of()))));
+              exact.map(_ -> new Exact(List.of(), List.of(), List.of())),
+              List.of()));
     }
     pieces.add(
         new LateDenials(
@@ -156,7 +159,8 @@ record LateDenials(
             more,
             admins,
             locked,
-            exact));
+            exact,
+            vetoes));
     return pieces;
   }
 
@@ -173,7 +177,8 @@ record LateDenials(
         more,
         otherAdmins,
         locked,
-        exact);
+        exact,
+        vetoes);
   }
 
   boolean hasAMarkOn(Subject subject) {
@@ -216,14 +221,29 @@ record LateDenials(
     return lines;
   }
 
-  /** Makes the removals and then these edits, in one change. Gives a line for each removal. */
+  /**
+   * Makes the removals, keeps the vetoes, and then makes these edits, in one change. Gives a line
+   * for each removal and veto.
+   */
   List<String> removeAndAdd(List<Edit> added, Mirror mirror) {
-    List<Edit> removals = removalsFrom(mirror.view().estate());
-    List<Edit> edits = Stream.concat(removals.stream(), added.stream()).toList();
+    Estate estate = mirror.view().estate();
+    List<String> doubted = doubtedGrantsIn(estate);
+    List<Edit> removals =
+        Stream.<Edit>concat(
+                removedAccounts.stream().map(Edit.RemovePrincipal::new),
+                doubted.stream().map(Edit.RemoveGrant::new))
+            .filter(estate::differs)
+            .toList();
+    List<LostVeto> kept = LostVeto.needed(vetoes, Set.copyOf(doubted), estate);
+    var edits = new ArrayList<>(removals);
+    kept.forEach(it -> edits.addAll(it.edits()));
+    edits.addAll(added);
     if (!edits.isEmpty()) {
       mirror.step(new Delta.Edited(edits));
     }
-    return removals.stream().map(LateDenials::describe).toList();
+    return Stream.concat(
+            removals.stream().map(LateDenials::describe), kept.stream().map(LostVeto::step))
+        .toList();
   }
 
   private List<Mark> writeByOrigin(
@@ -320,16 +340,13 @@ record LateDenials(
         : "remove principal:" + ((Edit.RemovePrincipal) removal).name();
   }
 
-  private List<Edit> removalsFrom(Estate estate) {
-    List<String> doubted =
-        grants.stream()
-            .filter(late -> !late.equals(Known.grant(late.name(), estate)))
-            .map(Known::name)
-            .toList();
-    return Stream.<Edit>concat(
-            removedAccounts.stream().map(Edit.RemovePrincipal::new),
-            LostVetoes.withDependants(doubted, estate).stream().map(Edit.RemoveGrant::new))
-        .filter(estate::differs)
+  /** One that only vetoes stays, since its removal would give. */
+  private List<String> doubtedGrantsIn(Estate estate) {
+    return grants.stream()
+        .filter(late -> !late.equals(Known.grant(late.name(), estate)))
+        .map(Known::name)
+        .filter(it -> !estate.policy().onlyTakes(it))
+        .distinct()
         .toList();
   }
 

@@ -70,32 +70,36 @@ public record NoticedDenials(Knowledge late) {
     // something.
     Stream<String> unseen = touched.regrouped().filter(it -> before.devices().get(it) == null);
     List<Known> accounts = changed(restore.accounts(), Known::account, touched::hasAccount);
-    Set<String> renewed = late.outlook().reenrolled(after).collect(toSet());
-    List<Subject> reenrolled =
+    Set<String> doubted = late.outlook().withRecordsInDoubt(after).collect(toSet());
+    List<Subject> outdated =
         restore.accounts().stream()
             .map(Known::name)
-            .filter(renewed::contains)
+            .filter(doubted::contains)
             .map(Subject::principal)
             .toList();
+    Stream<Subject> markedDevices =
+        notices.stream()
+            .flatMap(it -> Mark.revokedBy(it.marks()).stream())
+            .filter(it -> it.kind() == Subject.Kind.DEVICE);
     return new LateDenials(
         late.index(),
-        Stream.concat(
+        Stream.of(
                 Restore.lastingMarks(late.outlook().marks(), since),
-                reenrolled.stream().map(it -> new Mark(Mark.Kind.LOCK, it, 0)))
+                Restore.renamingServices(markedDevices, late.estate()),
+                outdated.stream().map(it -> new Mark(Mark.Kind.LOCK, it, 0)))
+            .flatMap(it -> it)
             .toList(),
         accounts,
         accounts.stream().filter(it -> it.hash().isEmpty()).map(Known::name).toList(),
         Stream.of(moved.stream(), networks, unseen).flatMap(it -> it).distinct().toList(),
-        restore.withThoseUnderLostVetoes(
-            changed(restore.grants(), Known::grant, touched::hasGrant),
-            late.estate(),
-            touched::hasGrant),
+        changed(restore.grants(), Known::grant, touched::hasGrant),
         edited(restore, touched),
         boxes.distinct().toList(),
         true,
         List.of(),
         Optional.empty(),
-        isExact() ? Optional.of(exactly(notices, reenrolled, after, since)) : Optional.empty());
+        isExact() ? Optional.of(exactly(notices, outdated, after, since)) : Optional.empty(),
+        restore.vetoesLacking(late.estate(), touched::hasGrant));
   }
 
   private boolean isExact() {
@@ -103,7 +107,7 @@ public record NoticedDenials(Knowledge late) {
   }
 
   private LateDenials.Exact exactly(
-      List<Notice> notices, List<Subject> reenrolled, long after, long since) {
+      List<Notice> notices, List<Subject> outdated, long after, long since) {
     Stream<Subject> retired =
         Stream.concat(
                 notices.stream()
@@ -113,7 +117,7 @@ public record NoticedDenials(Knowledge late) {
             .distinct();
     var exact = LateDenials.Exact.of(late.outlook().marks(), since, retired, late.estate());
     Stream<Marks.Lock> forEdits =
-        reenrolled.stream().map(it -> new Marks.Lock(it, LockOrigins.AN_EDIT));
+        outdated.stream().map(it -> new Marks.Lock(it, LockOrigins.AN_EDIT));
     return new LateDenials.Exact(
         Stream.concat(exact.locks().stream(), forEdits).toList(), exact.retired(), exact.holders());
   }

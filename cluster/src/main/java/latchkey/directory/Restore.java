@@ -18,7 +18,7 @@ import latchkey.model.estate.Account;
 import latchkey.model.estate.Estate;
 import latchkey.model.estate.Lineage;
 import latchkey.model.estate.Lineages;
-import latchkey.model.estate.LostVetoes;
+import latchkey.model.estate.LostVeto;
 import latchkey.model.estate.Principal;
 import latchkey.model.marks.Mark;
 import latchkey.model.marks.Marks;
@@ -241,20 +241,20 @@ public record Restore(
             .toList();
     return new LateDenials(
         late.index(),
-        lastingMarks(marks, since).toList(),
+        Stream.concat(
+                lastingMarks(marks, since),
+                renamingServices(devicesMarkedAfter(since, late.retirements()), estate))
+            .toList(),
         changed,
         changed.stream()
             .filter(it -> it.hash().isEmpty() && marks.newestOnSignIns(it.name()) > since)
             .map(Known::name)
             .toList(),
         lostMoves.stream().map(origin -> origin.from().place().name()).distinct().toList(),
-        withThoseUnderLostVetoes(
-            grants.stream()
-                .filter(known -> !known.equals(Known.grant(known.name(), estate)))
-                .map(known -> Known.grant(known.name(), estate))
-                .toList(),
-            estate,
-            _ -> true),
+        grants.stream()
+            .filter(known -> !known.equals(Known.grant(known.name(), estate)))
+            .map(known -> Known.grant(known.name(), estate))
+            .toList(),
         devices.stream().flatMap(new DevicePrints(late)::notAmong).toList(),
         lostMoves.stream().map(Lineage.Origin::boxes).distinct().toList(),
         false,
@@ -272,25 +272,14 @@ public record Restore(
         exact
             ? Optional.of(
                 LateDenials.Exact.of(marks, since, retiredAfter(since, late.retirements()), estate))
-            : Optional.empty());
+            : Optional.empty(),
+        vetoesLacking(estate, _ -> true));
   }
 
-  /**
-   * A hash cannot tell the directory of a veto that it lacks. So the grants that such a veto limits
-   * are told as if the witness had removed them.
-   */
-  List<Known> withThoseUnderLostVetoes(List<Known> changed, Estate late, Predicate<String> among) {
+  /** Those of another view's grants, with such names, that were not restored as it has them. */
+  List<LostVeto> vetoesLacking(Estate late, Predicate<String> among) {
     Set<Known> restored = Set.copyOf(grants);
-    List<Grant> lost =
-        late.policy().grants().values().stream()
-            .filter(it -> LostVetoes.hasVetoes(it, late) && among.test(it.name()))
-            .filter(it -> !it.lacksApproval() && !restored.contains(Known.grant(it.name(), late)))
-            .toList();
-    Set<String> under = LostVetoes.grantsUnder(lost, late);
-    return Stream.concat(
-            changed.stream().filter(it -> !under.contains(it.name())),
-            under.stream().map(name -> new Known(name, Optional.empty())))
-        .toList();
+    return LostVeto.in(late, among.and(it -> !restored.contains(Known.grant(it, late)))).toList();
   }
 
   private static long hashOf(Lineage.Origin move) {
@@ -302,6 +291,23 @@ public record Restore(
     return Stream.concat(
         marks.revokedKeys().map(Mark::revoke),
         locksAfter(since, marks).map(lock -> new Mark(Mark.Kind.LOCK, lock.subject(), 0)));
+  }
+
+  /**
+   * But a service's password outlives a restore, and its next login would revive a shell that a
+   * lost mark on a device ended. Marking that device again gives the password another name there.
+   */
+  static Stream<Mark> renamingServices(Stream<Subject> markedDevices, Estate late) {
+    return late.accounts().values().anyMatch(Account::isAService)
+        ? markedDevices.distinct().map(Mark::revoke)
+        : Stream.empty();
+  }
+
+  private static Stream<Subject> devicesMarkedAfter(long since, Retirements all) {
+    return all.devices()
+        .values()
+        .filter(it -> Math.max(it.retaggedAt(), it.boxSweptAt()) > since)
+        .map(it -> Subject.device(it.name()));
   }
 
   static Stream<Marks.Lock> locksAfter(long since, Marks marks) {

@@ -13,6 +13,7 @@ import latchkey.model.Digest;
 import latchkey.model.Names;
 import latchkey.model.estate.Edit;
 import latchkey.model.estate.Estate;
+import latchkey.model.estate.LostVeto;
 import latchkey.model.marks.Mark;
 import latchkey.model.marks.Marks;
 import latchkey.wire.Codec;
@@ -71,6 +72,14 @@ public final class UnreadAudit {
     var lines = new ArrayList<String>();
     if (period.isEmpty() || taken.contains(idOf(lost, ""))) {
       return lines;
+    }
+    // First, so that no view in between lacks a veto.
+    for (LostVeto veto :
+        LostVeto.needed(lost.vetoes(), Set.copyOf(lost.grants()), mirror.view().estate())) {
+      if (isNew(lost, veto.step())) {
+        mirror.step(new Delta.Edited(veto.edits()));
+        lines.add(veto.step());
+      }
     }
     for (String grant : lost.grants()) {
       var removal = new Edit.RemoveGrant(grant);

@@ -24,6 +24,7 @@ import latchkey.model.estate.Account;
 import latchkey.model.estate.Device;
 import latchkey.model.estate.Edit;
 import latchkey.model.estate.Enrolment;
+import latchkey.model.estate.Estate;
 import latchkey.model.estate.Principal;
 import latchkey.model.estate.Upstream;
 import latchkey.model.marks.LocalLocks;
@@ -31,6 +32,7 @@ import latchkey.model.marks.Mark;
 import latchkey.model.marks.Subject;
 import latchkey.model.platforms.Platform;
 import latchkey.model.policy.Grant;
+import latchkey.model.policy.Occasion;
 import latchkey.model.policy.Role;
 import latchkey.testing.KnownIssue;
 import latchkey.wire.Bytes;
@@ -45,6 +47,8 @@ class LateAdminsTest {
 
   private static final String LONG_NAME = "x".repeat(50);
   private static final Role NIGHT = new Role("night", 15, List.of(new Role.Rule(true, "show .*")));
+
+  private static final String KEPT = "keep deny_always rules in grant:restored-";
 
   private static final Edit NEVER_RELOAD =
       new Edit.PutRole(new Role("never", 0, List.of(Role.Rule.veto("reload"))));
@@ -61,10 +65,11 @@ class LateAdminsTest {
   }
 
   @Test
-  void aVetoThatOnlyTheWitnessHasTakesTheGrantsThatItLimits() throws IOException {
+  void aVetoThatOnlyTheWitnessHasHoldsEvenForALaterMember() throws IOException {
     overrideAfter(NEVER_RELOAD);
 
-    assertThat(handOver(lose(grantTo("noc", "never")))).containsExactly("remove grant:noc-all");
+    assertThat(handOver(lose(grantTo("noc", "never")))).singleElement().asString().startsWith(KEPT);
+    assertOnlyTheNocIsVetoed();
   }
 
   @Test
@@ -73,7 +78,18 @@ class LateAdminsTest {
     overrideAfter(new Edit.PutRole(mixed), grantTo("noc", "never"));
 
     assertThat(handOver(lose(new Edit.PutRole(new Role("never", 0, List.of())))))
-        .containsExactly("remove grant:noc-never", "remove grant:noc-all");
+        .satisfiesExactly(
+            it -> assertThat(it).isEqualTo("remove grant:noc-never"),
+            it -> assertThat(it).startsWith(KEPT));
+    assertOnlyTheNocIsVetoed();
+  }
+
+  @Test
+  void oneThatAnAdminHasAppliedAgainIsNotDoubled() throws IOException {
+    overrideAfter(NEVER_RELOAD);
+    state.mirror().step(new Delta.Edited(List.of(grantTo("noc", "never"))));
+
+    assertThat(handOver(lose(grantTo("noc", "never")))).isEmpty();
   }
 
   @Test
@@ -89,6 +105,30 @@ class LateAdminsTest {
 
     assertThat(handOver(lose(new Edit.RemoveGrant("lab-all"))))
         .containsExactly("remove grant:lab-all");
+  }
+
+  private void assertOnlyTheNocIsVetoed() {
+    var late = new Principal("late", Principal.Kind.JOB, List.of("lab", "noc"), false);
+    var box =
+        new Device(
+            "box",
+            Prefix.parse("192.0.2.1"),
+            Platform.IOS,
+            "west",
+            List.of(),
+            List.of(new Bytes(new byte[1])),
+            false,
+            0,
+            false);
+    state
+        .mirror()
+        .step(new Delta.Edited(List.of(new Edit.PutPrincipal(late), new Edit.PutDevice(box))));
+    Estate estate = state.mirror().view().estate();
+
+    assertThat(Stream.of("n", "late", "l").map(it -> estate.rights(it, "box", Occasion.at(0))))
+        .allMatch(it -> it.permits("show clock"))
+        .map(it -> it.permits("reload"))
+        .containsExactly(false, false, true);
   }
 
   /** Two groups with a member each may run anything, before these edits. */

@@ -32,11 +32,7 @@ final class Doubts {
     var next = until.edit();
     more.forEach(it -> next.put(it, index));
     return new Doubts(
-        next.done(),
-        anyOnDevices
-            || more.stream()
-                .anyMatch(
-                    it -> it.kind() != Doubt.Kind.PRINCIPAL && it.kind() != Doubt.Kind.ENROLMENT));
+        next.done(), anyOnDevices || more.stream().anyMatch(it -> it.kind().isOfDevices()));
   }
 
   boolean areAnyOnDevices() {
@@ -44,7 +40,8 @@ final class Doubts {
   }
 
   boolean hitPrincipal(String name, long index) {
-    return has(Doubt.Kind.PRINCIPAL, Names.fold(name), index);
+    String folded = Names.fold(name);
+    return has(Doubt.Kind.PRINCIPAL, folded, index) || has(Doubt.Kind.VETOED, folded, index);
   }
 
   /** To leave a group that no grant names takes nothing away. */

@@ -48,9 +48,9 @@ public final class Notices {
       byte @Nullable [] notice,
       byte @Nullable [] losses,
       byte @Nullable [] bareLosses,
-      List<Doubt> vetoed) {
+      Outline vetoed) {
     int bytes() {
-      return BYTES_PER_NOTICE * (1 + vetoed.size())
+      return BYTES_PER_NOTICE * (1 + vetoed.names())
           + (notice == null ? 0 : notice.length)
           + (losses == null ? 0 : losses.length)
           + (bareLosses == null ? 0 : bareLosses.length);
@@ -116,7 +116,6 @@ public final class Notices {
     for (Kept next = kept.get(index + 1);
         next != null && !draft.isFull();
         next = kept.get(++reach + 1)) {
-      draft.add(new Outline(List.of(), next.vetoed()));
       byte[] notice = next.notice();
       byte[] losses = terse ? next.bareLosses() : next.losses();
       if (losses != null && (notice == null || wholeBytes + notice.length > WHOLE_BYTES)) {
@@ -125,6 +124,7 @@ public final class Notices {
         wholeBytes += losses == null ? 0 : notice.length;
         draft.add(Outline.wholeOf(CODEC.decode(notice)));
       }
+      draft.add(next.vetoed());
     }
     return Page.Outlined.of(index, reach, draft.done(terse), level);
   }
@@ -150,7 +150,7 @@ public final class Notices {
             lossesOf(notice, before, false),
             notice.changesRights()
                 ? Outline.underNewVetoes(notice, before.estate(), after.estate())
-                : List.of());
+                : Outline.NONE);
     kept.put(after.index(), entry);
     chain = after.chain();
     saved += bytes == null ? 0 : Math.max(0, delta.length - bytes.length);

@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 record Outline(List<Notice> notices, List<Doubt> doubts) {
   static final Codec<Outline> CODEC = Codec.of(Outline.class);
 
+  static final Outline NONE = new Outline(List.of(), List.of());
+
   /** More devices of one change are told by the groups that they leave, or by their names. */
   private static final int MOST_REGROUPED = 100;
 
@@ -113,8 +115,9 @@ record Outline(List<Notice> notices, List<Doubt> doubts) {
 
   /**
    * For a change of any size, since the outlines before it may have left out who joined a group.
+   * They may have left out the grants too, which a restore needs for whoever joins later.
    */
-  static List<Doubt> underNewVetoes(Notice notice, Estate before, Estate after) {
+  static Outline underNewVetoes(Notice notice, Estate before, Estate after) {
     var vetoes = new NewVetoes(before, after);
     Set<String> principals = new TreeSet<>(vetoes.principals().toList());
     Set<String> devices = new TreeSet<>();
@@ -122,7 +125,8 @@ record Outline(List<Notice> notices, List<Doubt> doubts) {
         .map(Notice.Groups::device)
         .filter(vetoes::reaches)
         .forEach(devices::add);
-    for (Grant grant : vetoes.grants().toList()) {
+    List<Grant> grants = vetoes.grants().toList();
+    for (Grant grant : grants) {
       if (grant.principalGroups().contains(Names.EVERYTHING)) {
         after.devices().values().filter(grant::covers).map(Device::name).forEach(devices::add);
       } else if (grant.principalGroups().isEmpty()) {
@@ -133,10 +137,21 @@ record Outline(List<Notice> notices, List<Doubt> doubts) {
       }
     }
     Set<Doubt> doubts = new LinkedHashSet<>();
-    principals.forEach(it -> doubts.add(new Doubt(Doubt.Kind.PRINCIPAL, it)));
+    principals.forEach(it -> doubts.add(new Doubt(Doubt.Kind.VETOED, it)));
     fewInTheirRegions(List.copyOf(devices), after.devices()::get, doubts)
         .forEach(it -> doubts.add(new Doubt(Doubt.Kind.DEVICE, it)));
-    return List.copyOf(doubts);
+    List<Edit> rules = grants.stream().<Edit>map(Edit.PutGrant::new).toList();
+    return new Outline(
+        rules.isEmpty()
+            ? List.of()
+            : List.of(
+                new Notice(notice.index(), List.of(), rules, List.of(), List.of(), List.of())),
+        List.copyOf(doubts));
+  }
+
+  /** How many records and doubts it tells of. */
+  int names() {
+    return doubts.size() + notices.stream().mapToInt(Notice::names).sum();
   }
 
   private static List<String> left(Notice.Groups change, Estate before) {

@@ -149,9 +149,13 @@ public final class Outlook {
     return namesInDoubt(Doubt.Kind.PRINCIPAL, index);
   }
 
-  /** The engineers that such changes have enrolled anew, where an outline does not say how. */
-  public Stream<String> reenrolled(long index) {
-    return namesInDoubt(Doubt.Kind.ENROLMENT, index);
+  /**
+   * The principals that such changes have enrolled anew or brought under a veto, where an outline
+   * may not say how.
+   */
+  public Stream<String> withRecordsInDoubt(long index) {
+    return Stream.concat(
+        namesInDoubt(Doubt.Kind.ENROLMENT, index), namesInDoubt(Doubt.Kind.VETOED, index));
   }
 
   private Stream<String> namesInDoubt(Doubt.Kind kind, long index) {

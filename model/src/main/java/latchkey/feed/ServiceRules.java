@@ -1,6 +1,7 @@
 package latchkey.feed;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import latchkey.model.credentials.JobKey;
 import latchkey.model.credentials.SignIn;
@@ -38,6 +39,30 @@ public final class ServiceRules {
                 view.names()
                     .passwordName(line.user(), it.serial(), line.device())
                     .equals(line.loginName()));
+  }
+
+  /**
+   * For a restore that may lack a revocation: locks each password that still works. Unlike any
+   * other lock, these leave the password as it was once they are lifted. Gives those passwords.
+   */
+  public static List<Subject> holdPasswords(Mirror mirror) {
+    View view = mirror.view();
+    List<Subject> passwords =
+        view.estate()
+            .accounts()
+            .values()
+            .filter(Account::isAService)
+            .flatMap(
+                it ->
+                    it.keys().stream().map(key -> Subject.key(it.principal().name(), key.serial())))
+            .filter(it -> !view.marks().isRevokedForGood(it) && view.marks().lockOn(it) == 0)
+            .sorted(Comparator.comparing(Subject::id))
+            .toList();
+    if (!passwords.isEmpty()) {
+      mirror.jumpTo(
+          view.withOnly(passwords.stream().map(it -> new Mark(Mark.Kind.LOCK, it, 0)).toList()));
+    }
+    return passwords;
   }
 
   /** These marks, and a revocation of each password that one of them may hit. */

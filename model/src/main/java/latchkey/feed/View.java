@@ -169,6 +169,12 @@ public record View(
             hasNames() ? retirements.retiringTheEra(newIndex) : retirements);
   }
 
+  /** One step on, with these marks and nothing that would follow from them. */
+  View withOnly(List<Mark> written) {
+    Marks next = marks.with(written, index + 1, level);
+    return new View(index + 1, level, estate, next, staged, chain, growths, lost, retirements);
+  }
+
   View withChain(long newChain) {
     return new View(index, level, estate, marks, staged, newChain, growths, lost, retirements);
   }

@@ -30,7 +30,10 @@ import latchkey.directory.RestoredLog;
 import latchkey.feed.Backup;
 import latchkey.feed.Eras;
 import latchkey.feed.Knowledge;
+import latchkey.feed.LoosePages;
 import latchkey.feed.Mirror;
+import latchkey.feed.Page;
+import latchkey.feed.ServiceRules;
 import latchkey.feed.View;
 import latchkey.linux.DurableFile;
 import latchkey.model.Refused;
@@ -38,6 +41,7 @@ import latchkey.model.credentials.Keyring;
 import latchkey.model.estate.Resealing;
 import latchkey.model.layout.Layout;
 import latchkey.model.marks.LocalLocks;
+import latchkey.model.marks.Subject;
 import latchkey.restore.AuditSources;
 import latchkey.restore.Basis;
 import latchkey.restore.LaterRecords;
@@ -94,6 +98,7 @@ public final class Restoring implements AutoCloseable {
   private final List<Source> sources = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
   private final Map<String, View> views = new LinkedHashMap<>();
+  private final List<Page> finds = new ArrayList<>();
   private View backupView = View.EMPTY;
   private long backupTimeMs;
   private long completeUntilMs;
@@ -154,9 +159,13 @@ public final class Restoring implements AutoCloseable {
     for (Path folder : snapshotFolders) {
       takeSnapshots(folder);
     }
-    hearWitnesses();
+    boolean allAnswered = hearWitnesses();
     if (mirror.index() == 0) {
       throw new IllegalStateException("no witness or snapshot has the directory. Give a backup");
+    }
+    if (!LoosePages.addTo(mirror, finds)) {
+      notes.add(
+          "A server's folder has changes that do not follow on from the other sources. Only their marks and their removals of principals and grants are taken.");
     }
     if (!Feature.BACKUPS.isOnAt(mirror.level())) {
       throw new IllegalStateException("a restore needs a cluster at feature level 3");
@@ -181,6 +190,13 @@ public final class Restoring implements AutoCloseable {
         .addTo(mirror, basis.index(), origins)
         .forEach(
             step -> notes.add("A region in a catch-up knew of later changes, which add: " + step));
+    if (!allAnswered) {
+      for (Subject password : ServiceRules.holdPasswords(mirror)) {
+        notes.addFirst(
+            "%s is locked, because a region that gave nothing may know that this password or one of its shells was revoked. Unlock it once every region is current, or is known to be lost."
+                .formatted(password.id()));
+      }
+    }
     Instant until = Instant.ofEpochMilli(completeUntilMs);
     return new Findings(sources, basis.index(), replayed, until, Eras.of(basis.index()) > 0, notes);
   }
@@ -255,22 +271,28 @@ public final class Restoring implements AutoCloseable {
     View best = View.EMPTY;
     for (Layout.Region region : config.layout().regions()) {
       var seal = new Seal(keyring, config.cluster(), region.name());
-      View view = Union.of(new Folder(folder), seal).view();
+      var union = Union.of(new Folder(folder), seal);
+      finds.addAll(union.finds());
+      View view = union.view();
       best = view.index() > best.index() ? view : best;
     }
     take("snapshots in " + folder, best);
   }
 
-  private void hearWitnesses() {
+  /** Returns whether each gave something. */
+  private boolean hearWitnesses() {
+    boolean all = true;
     for (var heard : node.loop.call(() -> new Survivors(around).catchUp(mirror)).join()) {
       sources.add(new Source("witness of " + heard.region(), heard.index()));
       completeUntilMs = Math.max(completeUntilMs, heard.completeUntilMs());
       if (heard.index() == 0) {
+        all = false;
         notes.add(
             "The witness of %s gave nothing. If it comes back knowing more, it adds its locks and removals. If it is lost, give its servers' folders with --snapshots and --audit."
                 .formatted(heard.region()));
       }
     }
+    return all;
   }
 
   private LaterRecords readAudit(Basis basis, List<Path> files) throws IOException {

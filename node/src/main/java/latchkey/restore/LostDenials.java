@@ -14,7 +14,10 @@ import latchkey.feed.Mirror;
 import latchkey.feed.View;
 import latchkey.model.Prefix;
 import latchkey.model.estate.Edit;
+import latchkey.model.estate.LostVeto;
 import latchkey.model.marks.Mark;
+import latchkey.model.policy.Grant;
+import latchkey.model.policy.Role;
 import latchkey.server.api.RecordedEdits;
 import latchkey.wire.Feature;
 
@@ -98,19 +101,24 @@ public final class LostDenials implements Mirror.Listener {
   private void endChange(long index, long origin) {
     var marks = new LinkedHashSet<Mark>();
     var grants = new ArrayList<String>();
+    var vetoes = new ArrayList<LostVeto>();
     var addresses = new ArrayList<Prefix>();
     for (Delta step : steps) {
       switch (step) {
         case Delta.Marked it -> marks.addAll(it.marks());
         case Delta.Lost it -> addresses.addAll(it.addresses());
+        case Delta.Edited(List<Edit> edits)
+            when edits.getFirst() instanceof Edit.PutRole(Role role)
+                && edits.getLast() instanceof Edit.PutGrant(Grant grant) ->
+            vetoes.add(new LostVeto(role, grant));
         case Delta.Edited it ->
             it.edits().forEach(edit -> grants.add(((Edit.RemoveGrant) edit).name()));
         default -> throw new IllegalStateException("a lost change can only deny");
       }
     }
     steps.clear();
-    if (!grants.isEmpty()) {
-      all.add(new AuditedDenials(index, origin, List.of(), grants, List.of(), false));
+    if (!grants.isEmpty() || !vetoes.isEmpty()) {
+      all.add(new AuditedDenials(index, origin, List.of(), grants, List.of(), false, vetoes));
     }
     marks.stream()
         .gather(Gatherers.windowFixed(Mark.MAX_PER_CHANGE))

@@ -1,9 +1,11 @@
 package latchkey.restore;
 
+import static java.util.stream.Collectors.toSet;
 import static latchkey.restore.LaterRecords.field;
 
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +26,7 @@ import latchkey.model.estate.Account;
 import latchkey.model.estate.Device;
 import latchkey.model.estate.Edit;
 import latchkey.model.estate.Estate;
-import latchkey.model.estate.LostVetoes;
+import latchkey.model.estate.LostVeto;
 import latchkey.model.marks.BoxLocks;
 import latchkey.model.marks.Mark;
 import latchkey.model.marks.Marks;
@@ -54,10 +56,12 @@ public final class Replay {
   /** An import can bring thousands of these, which must not bury the others. */
   private final Set<String> lackingSecrets = new LinkedHashSet<>();
 
-  /** Those that have vetoes in any record so far, whether or not that could be made. */
-  private final Set<String> vetoingRoles = new LinkedHashSet<>();
+  /** The roles with vetoes whose newest edits were not made, as those edits have them. */
+  private final Map<String, Role> unmadeRoles = new HashMap<>();
 
-  private final Set<Grant> lostVetoes = new LinkedHashSet<>();
+  /** The same for grants, as far as their records say whom they cover. */
+  private final Map<String, Grant> unmadeGrants = new LinkedHashMap<>();
+
   private final List<Prefix> lostAddresses = new ArrayList<>();
 
   public Replay(Mirror mirror, LockOrigins origins, RecordedEdits planner) {
@@ -202,21 +206,18 @@ public final class Replay {
     change.edits().forEach(this::allowForSecrets);
     List<Recorded> edits =
         change.edits().stream().flatMap(edit -> Recorded.of(edit).stream()).toList();
-    edits.stream()
-        .filter(it -> it.kind() == RecordKind.ROLE && it.hasVetoes())
-        .forEach(it -> vetoingRoles.add(it.name()));
+    edits.forEach(this::supersede);
     if (change.isFromAnEarlierEra()) {
       edits.stream().filter(this::differs).forEach(this::denyInstead);
     } else {
       edit(edits);
-      // What this change gives may be limited by a veto that an earlier one could not make.
-      removeUnderLostVetoes();
       for (Map<String, String> order : change.drains()) {
         notes.add(
             "The %s of %s is lost. Run it again if it is still wanted."
                 .formatted(field(order, "event"), field(order, "drained")));
       }
     }
+    keepVetoes();
     if (!change.isWhole()) {
       notes.add("Some records of the change at index " + change.index() + " were not found.");
     }
@@ -349,32 +350,72 @@ public final class Replay {
               .forEach(device -> lock(Subject.device(device.name()), "its platform is an old one"));
       case UPSTREAM -> lockDevicesOf(name);
       case GRANT -> {
-        removeUnder(record.holders().filter(it -> mayVeto(it.role())).stream().toList());
+        record.coverage().ifPresent(it -> unmadeGrants.put(name, it));
         removeGrants(grant -> grant.name().equals(name));
       }
       case ROLE -> {
         if (record.hasVetoes()) {
-          removeUnder(grants(grant -> grant.role().equals(name)));
+          unmadeRoles.put(name, roleIn(record));
         }
         removeGrants(grant -> grant.role().equals(name));
       }
     }
   }
 
-  private boolean mayVeto(String role) {
-    Role stored = mirror.view().estate().policy().roles().get(role);
-    return vetoingRoles.contains(role) || (stored != null && stored.hasVetoes());
+  private void supersede(Recorded record) {
+    switch (record.kind()) {
+      case ROLE -> unmadeRoles.remove(record.name());
+      case GRANT -> unmadeGrants.remove(record.name());
+      default -> {}
+    }
   }
 
-  private void removeUnder(List<Grant> more) {
-    lostVetoes.addAll(more);
-    removeUnderLostVetoes();
+  private Role roleIn(Recorded record) {
+    try {
+      return planner.role(record, mirror.view());
+    } catch (Refused _) {
+      return LostVeto.ANY_RULES;
+    }
   }
 
-  private void removeUnderLostVetoes() {
-    remove(
-        LostVetoes.grantsUnder(List.copyOf(lostVetoes), mirror.view().estate()),
-        "a deny_always that limited it is lost");
+  /** Adds each veto that the lost directory had by now, and that an edit here has failed to add. */
+  private void keepVetoes() {
+    if (unmadeRoles.isEmpty() && unmadeGrants.isEmpty()) {
+      return;
+    }
+    Estate estate = mirror.view().estate();
+    var lost = new ArrayList<LostVeto>();
+    Stream.concat(
+            unmadeGrants.values().stream(),
+            grants(it -> unmadeRoles.containsKey(it.role())).stream())
+        .forEach(
+            grant ->
+                Optional.ofNullable(unmadeRoles.get(grant.role()))
+                    .or(() -> Optional.ofNullable(estate.policy().roles().get(grant.role())))
+                    .flatMap(role -> LostVeto.of(grant, role))
+                    .ifPresent(lost::add));
+    keep(LostVeto.needed(lost, Set.of(), estate));
+  }
+
+  private void keep(List<LostVeto> vetoes) {
+    for (LostVeto veto : vetoes) {
+      if (Feature.DENY_ALWAYS.isOnAt(mirror.level())) {
+        mirror.step(new Delta.Edited(veto.edits()));
+        notes.add(
+            "Role and grant %s keep deny_always rules that would be lost. Remove them once you have applied your policy again."
+                .formatted(veto.grant().name()));
+      } else {
+        View view = mirror.view();
+        view.estate()
+            .accounts()
+            .values()
+            .map(Account::principal)
+            .filter(veto.grant()::covers)
+            .map(it -> Subject.principal(it.name()))
+            .filter(it -> view.marks().lockOn(it) == 0)
+            .forEach(it -> lock(it, "this feature level cannot keep a deny_always on it"));
+      }
+    }
   }
 
   private void lockDevicesOf(String upstream) {
@@ -410,19 +451,17 @@ public final class Replay {
   private void removeGrants(Predicate<Grant> which) {
     Estate estate = mirror.view().estate();
     List<Grant> doubted = grants(which.and(it -> !estate.policy().onlyTakes(it.name())));
-    remove(doubted.stream().map(Grant::name).toList(), "it or its role is an old one");
-    removeUnder(doubted.stream().filter(it -> LostVetoes.hasVetoes(it, estate)).toList());
+    keep(LostVeto.needed(List.of(), doubted.stream().map(Grant::name).collect(toSet()), estate));
+    for (Grant grant : doubted) {
+      // Its role may gain a veto in a later record.
+      unmadeGrants.putIfAbsent(grant.name(), grant);
+      mirror.step(new Delta.Edited(List.of(new Edit.RemoveGrant(grant.name()))));
+      notes.add("Grant " + grant.name() + " is removed, because it or its role is an old one.");
+    }
   }
 
   private List<Grant> grants(Predicate<Grant> which) {
     return mirror.view().estate().policy().grants().values().stream().filter(which).toList();
-  }
-
-  private void remove(Collection<String> grants, String why) {
-    for (String grant : grants) {
-      mirror.step(new Delta.Edited(List.of(new Edit.RemoveGrant(grant))));
-      notes.add("Grant " + grant + " is removed, because " + why + ".");
-    }
   }
 
   private boolean tryToApply(List<Recorded> records) {

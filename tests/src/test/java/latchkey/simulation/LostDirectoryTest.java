@@ -72,6 +72,8 @@ import latchkey.tacacs.Caller;
 import latchkey.testing.KnownIssue;
 import latchkey.wire.Feature;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All three of the directory's disks are lost, and it is restored from a backup (P1, P3, P5). */
 class LostDirectoryTest {
@@ -699,6 +701,30 @@ class LostDirectoryTest {
 
     assertThat(lateDenials(world)).isEmpty();
     assertThat(world.region(EAST).trySignIn(DEPLOY)).isEqualTo(SIGNED_IN);
+  }
+
+  /** With a gap, the backup is from before what the server had when its store went down. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLockThatOnlyAServersFolderHasIsRestored(boolean hasAGap) {
+    var world = World.threeRegions(1);
+    var backup = at(world, EAST).backUp();
+    if (hasAGap) {
+      assertThat(world.region(EAST).apply(regrouped(ROUTER))).isEqualTo(SAVED);
+    }
+    world.runFor(ofSeconds(2));
+    world.witness(WEST).forEach(Member::kill);
+    world.runFor(ofSeconds(6));
+    Subject job = Subject.principal(BACKUP);
+    world.region(EAST).lock(job);
+    world.runFor(ofSeconds(3));
+    var folder = world.servers(WEST).getFirst();
+    assertThat(folder.view().marks().lockOn(job)).isZero();
+    world.directory().forEach(Member::wipe);
+
+    var restored = at(world, EAST).restoreAlone(backup, world.directory(), folder);
+
+    assertThat(restored.marks().lockOn(job)).isNotZero();
   }
 
   @InWorlds

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import latchkey.directory.LockOrigins;
@@ -25,6 +26,7 @@ import latchkey.model.estate.Device;
 import latchkey.model.estate.Edit;
 import latchkey.model.estate.Enrolment;
 import latchkey.model.estate.Estate;
+import latchkey.model.estate.LostVeto;
 import latchkey.model.estate.Principal;
 import latchkey.model.marks.LocalLocks;
 import latchkey.model.marks.Mark;
@@ -246,6 +248,34 @@ class OutlinesTest {
                 .addTo(restored, restored.index(), new LockOrigins()))
         .hasSize(10)
         .contains("retire the plain names of principal:person-0");
+  }
+
+  /** Both the new member of the group and the grant are among too many gifts to be told. */
+  @Test
+  void andKeepsAVetoWhoseGrantAndMembersAnOutlineLeftOut() {
+    Function<List<String>, Stream<Edit>> everybodyIn =
+        groups ->
+            IntStream.range(0, 2000)
+                .mapToObj(n -> new Principal("person-" + n, Principal.Kind.JOB, groups, false))
+                .map(Edit.PutPrincipal::new);
+    edit(everybodyIn.apply(List.of()));
+    edit(IntStream.range(0, 4).mapToObj(this::role));
+    behind.jumpTo(directory.view());
+    edit(everybodyIn.apply(List.of("limited")));
+    var limit = new Grant("limit", List.of("limited"), List.of("*"), "role-0");
+    edit(
+        Stream.concat(
+            IntStream.range(0, 2000).mapToObj(this::grant), Stream.of(new Edit.PutGrant(limit))));
+    edit(Stream.of(new Edit.PutRole(new Role("role-0", 0, List.of(Role.Rule.veto("reload"))))));
+
+    Mirror restored = copyOf(outlined());
+    new NoticedDenials(restored.knowledge(LocalLocks.NONE))
+        .addTo(restored, restored.index(), new LockOrigins());
+
+    assertThat(restored.view().marks().lockOn(Subject.principal("person-7"))).isNotZero();
+    assertThat(LostVeto.in(restored.view().estate(), _ -> true))
+        .containsAll(LostVeto.in(directory.view().estate(), "limit"::equals).toList())
+        .isNotEmpty();
   }
 
   @Test

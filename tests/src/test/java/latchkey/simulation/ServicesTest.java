@@ -36,11 +36,14 @@ import latchkey.model.marks.Subject;
 import latchkey.model.platforms.Platform;
 import latchkey.server.signin.SignIns.SignedIn;
 import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Poller;
 import latchkey.simulation.world.Poller.Password;
 import latchkey.simulation.world.Poller.Visit;
 import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Recovery;
+import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Server;
 import latchkey.simulation.world.World;
 import latchkey.tacacs.Caller;
@@ -207,6 +210,44 @@ class ServicesTest {
         .login()
         .awaitYes();
     assertThat(poller.run(server, old).await().isYes()).isFalse();
+  }
+
+  /** The restore hears no region, and they tell the directory of the mark only later. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noRestoreRevivesAShellWhileARegionMayKnowOfItsMark(boolean onTheDevice) {
+    give(first, second);
+    Visit old = open(first);
+    var backup = new Recovery(server).backUp();
+    revoke(onTheDevice ? Subject.device(SWITCH.name()) : first.secret().subject());
+    world.directory().forEach(Member::wipe);
+
+    new Recovery(server).restoreAlone(backup, world.directory());
+    LostDirectoryTest.awaitNewEra(world, backup, Region.ALL);
+    world.runFor(ofSeconds(10));
+
+    for (Password it : List.of(first, second)) {
+      assertThat(logIn(it, ROUTER)).isEqualTo(LOCKED);
+      Subject key = it.secret().subject();
+      assertThat(west.unlock(key, server.view().marks().lockOn(key))).isEqualTo(SAVED);
+    }
+    world.runFor(ofSeconds(2));
+    assertThat(logIn(first, SWITCH)).isEqualTo(onTheDevice ? BARRED : REVOKED);
+    assertThat(poller.run(server, old).await().isYes()).isFalse();
+    assertThat(logIn(second, ROUTER)).isEqualTo(ACCEPTED);
+  }
+
+  @Test
+  void aRestoreThatHearsEveryRegionLeavesAPasswordWorking() {
+    give(first);
+    var backup = new Recovery(server).backUp();
+    world.directory().forEach(Member::wipe);
+
+    new Recovery(server).restore(backup, world.directory());
+    LostDirectoryTest.awaitNewEra(world, backup, Region.ALL);
+    world.runFor(ofSeconds(10));
+
+    assertThat(poller.run(server, open(first)).await()).isEqualTo(PERMITTED);
   }
 
   @Test

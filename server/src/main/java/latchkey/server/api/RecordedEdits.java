@@ -1,5 +1,7 @@
 package latchkey.server.api;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +23,7 @@ import latchkey.model.estate.Principal;
 import latchkey.model.layout.Layout;
 import latchkey.model.policy.Conditions;
 import latchkey.model.policy.Grant;
+import latchkey.model.policy.Role;
 import latchkey.server.api.http.Rejection;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -57,24 +60,28 @@ public record RecordedEdits(Keyring keyring, Layout layout, String standInSecret
       return after.contains("{\"deny_always\":");
     }
 
-    /** A grant's principals and role alone, if those can be read. */
-    public Optional<Grant> holders() {
+    /** A grant without its conditions, if it can be read and does not wait for requests. */
+    public Optional<Grant> coverage() {
       try {
         JsonNode grant = JsonMapper.shared().readTree(after);
+        if (!grant.isObject() || grant.hasNonNull("on_request")) {
+          return Optional.empty();
+        }
         Function<String, List<String>> listed =
             field -> grant.path(field).valueStream().map(JsonNode::asString).toList();
         return Optional.of(
             new Grant(
                 name,
                 listed.apply("principal_groups"),
-                List.of(),
+                listed.apply("device_groups"),
                 grant.path("role").asString(""),
                 listed.apply("principals"),
-                List.of(),
-                List.of(),
+                listed.apply("devices"),
+                listed.apply("all_device_groups"),
                 Conditions.NONE,
                 Optional.empty(),
-                Optional.empty()));
+                Optional.empty(),
+                grant.path("emergency").asBoolean(false)));
       } catch (Refused | JacksonException _) {
         return Optional.empty();
       }
@@ -132,6 +139,12 @@ public record RecordedEdits(Keyring keyring, Layout layout, String standInSecret
       throw Refused.invalid(String.valueOf(e.getMessage()));
     }
     return plan.edits().stream().flatMap(edit -> afterItsRemoval(edit, view.estate())).toList();
+  }
+
+  /** The role in this record of an edit. Throws {@link Refused} if it cannot be read whole. */
+  public Role role(Recorded record, View view) {
+    Estate after = after(List.of(record), view.estate(), view.level());
+    return requireNonNull(after.policy().roles().get(record.name()));
   }
 
   /** What they would make of this estate if nothing were locked. */

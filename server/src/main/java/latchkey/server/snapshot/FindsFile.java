@@ -48,6 +48,19 @@ final class FindsFile implements Finds {
     recalled = pages;
   }
 
+  /** Those that open with this seal, whether or not all do. It changes nothing. */
+  static List<Page> pagesIn(Storage storage, Seal seal) throws IOException {
+    var pages = new ArrayList<Page>();
+    if (storage.list().containsKey(NAME)) {
+      try (InputStream in = storage.open(NAME)) {
+        seal.read(NAME, in, pages::add);
+      } catch (IOException | MalformedException _) {
+        // A restore tries each region's seal.
+      }
+    }
+    return pages;
+  }
+
   void writeOn(Executor executor) {
     writer = executor;
   }

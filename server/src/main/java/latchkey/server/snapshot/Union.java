@@ -12,6 +12,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import latchkey.feed.Mirror;
+import latchkey.feed.Page;
 import latchkey.feed.Patch;
 import latchkey.feed.PatchedView;
 import latchkey.feed.View;
@@ -78,6 +79,11 @@ public final class Union {
     var union = new Union(storage, seal, () -> {}, (_, _) -> {});
     union.readTheRest();
     return union;
+  }
+
+  /** The later changes that the server has fetched for a silent witness, and has not enforced. */
+  public List<Page> finds() throws IOException {
+    return FindsFile.pagesIn(storage, seal);
   }
 
   public View view() {

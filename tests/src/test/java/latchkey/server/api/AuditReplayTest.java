@@ -34,6 +34,7 @@ import latchkey.model.estate.Device;
 import latchkey.model.estate.Edit;
 import latchkey.model.estate.Estate;
 import latchkey.model.estate.Invitation;
+import latchkey.model.estate.LostVeto;
 import latchkey.model.estate.Principal;
 import latchkey.model.layout.Layout;
 import latchkey.model.marks.LostHistory;
@@ -306,34 +307,41 @@ class AuditReplayTest {
   }
 
   @Test
-  void aVetoThatCannotBeMadeAlsoTakesALaterGrant() {
+  void aVetoThatCannotBeReadDeniesEveryCommandEvenUnderALaterGrant() {
     apply(VETO.formatted(""));
     lines.replaceAll(it -> it.replace("show clock", "("));
     apply(
         "{'grants': [{'name': 'later', 'role': 'viewer', 'principal_groups': ['noc'], 'device_groups': ['*']}]}");
 
-    assertThat(replay()).anyMatch(note -> note.startsWith("Grant later is removed"));
-    assertThat(restored.view().estate().rights("alice", "core-1", Occasion.at(0))).isNull();
+    assertThat(replay()).anyMatch(note -> note.startsWith("Role and grant restored-"));
+    apply("{'principals': [{'name': 'late', 'kind': 'engineer', 'groups': ['noc']}]}");
+    restored.step(new Delta.Edited(lost.view().estate().accounts().get("late").edits()));
+    assertThat(Stream.of("alice", "late"))
+        .map(it -> restored.view().estate().rights(it, "core-1", Occasion.at(0)))
+        .noneMatch(it -> it.permits("show clock") || it.permits("show version"));
   }
 
   @Test
-  void aVetoThatAnOverrideLostTakesTheGrantsThatItLimits() {
+  void aVetoThatAnOverrideLostIsAddedAgain() {
     long basis = lost.index();
     apply(VETO.formatted(""));
+    List<LostVeto> vetoes = LostVeto.in(lost.view().estate(), _ -> true).toList();
     beginAnEra();
 
-    assertThat(lostSince(basis)).flatMap(AuditedDenials::grants).contains("noc-views");
+    assertThat(lostSince(basis)).flatMap(AuditedDenials::vetoes).isEqualTo(vetoes).hasSize(1);
   }
 
   @Test
-  void soDoesOneThatIsRemovedWithItsRolesPermits() {
+  void soIsOneThatIsRemovedWithItsRolesPermits() {
     apply(VETO.formatted(", {'permit': 'ping .*'}"));
+    List<LostVeto> vetoes = LostVeto.in(lost.view().estate(), _ -> true).toList();
     restored.jumpTo(lost.view());
     long basis = lost.index();
     apply("{'roles': [{'name': 'never', 'privilege': 0, 'rules': []}]}");
     beginAnEra();
 
-    assertThat(lostSince(basis)).flatMap(AuditedDenials::grants).contains("never", "noc-views");
+    assertThat(lostSince(basis)).flatMap(AuditedDenials::grants).containsExactly("never");
+    assertThat(lostSince(basis)).flatMap(AuditedDenials::vetoes).isEqualTo(vetoes).hasSize(1);
   }
 
   @Test
