@@ -37,9 +37,10 @@ public final class Replica<C> implements ReplicatedLog.Listener {
    * @param entriesInFlight commands that arrive while this many are uncommitted share the next one
    * @param spacingMs how long an uncommitted entry holds back the next, since an entry costs far
    *     more than a command in it
+   * @param meanGapMs under lasting load, entries come no closer together than this
    * @param tickMs an idle leader appends this often, so that time passes in the log
    */
-  public record Pace(int entriesInFlight, long spacingMs, long tickMs) {}
+  public record Pace(int entriesInFlight, long spacingMs, long meanGapMs, long tickMs) {}
 
   /**
    * {@code run} and {@code batch} let the member that appended it find who is waiting.
@@ -81,6 +82,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   private final StateMachine<C> machine;
   private final Codec<C> commands;
   private final Pace pace;
+  private final EntryTimes times;
   private final long run;
   private final GroupClock clock;
   private final Gate lead;
@@ -99,7 +101,6 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   private long timeMs;
   private long queuedBytes;
   private long lastBatch;
-  private long appendedAtMs = Long.MIN_VALUE / 2;
   private long ledAtMs = Long.MIN_VALUE / 2;
   private boolean flushDue;
   private boolean spacingAwaited;
@@ -122,6 +123,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     this.machine = machine;
     this.commands = commands;
     this.pace = pace;
+    times = new EntryTimes(pace);
     this.run = random.nextLong();
     this.clock = new GroupClock(loop);
     lead = new Gate(loop);
@@ -368,7 +370,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   }
 
   private void tick() {
-    boolean due = !isLeader() || loop.monotonicMs() - appendedAtMs >= pace.tickMs();
+    boolean due = !isLeader() || loop.monotonicMs() - times.lastAtMs() >= pace.tickMs();
     if (elected && clock.isKnown() && due && queue.isEmpty() && inFlight.isEmpty()) {
       offer(null, null, machine.level());
     }
@@ -401,7 +403,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     if (flushDue || queue.isEmpty() || inFlight.size() >= pace.entriesInFlight()) {
       return;
     }
-    long waitMs = inFlight.isEmpty() ? 0 : appendedAtMs + pace.spacingMs() - loop.monotonicMs();
+    long waitMs = times.nextAtMs(!inFlight.isEmpty()) - loop.monotonicMs();
     if (waitMs <= 0 || queuedBytes >= ENTRY_BYTES) {
       flushDue = true;
       loop.execute(this::flush);
@@ -440,8 +442,8 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     }
     queuedBytes -= bytes;
     long number = ++lastBatch;
-    appendedAtMs = loop.monotonicMs();
-    inFlight.put(number, new Batch<>(appendedAtMs, batch));
+    times.appended(loop.monotonicMs());
+    inFlight.put(number, new Batch<>(times.lastAtMs(), batch));
     log.append(
         ENTRIES.encode(new Entry(level, run, number, clock.nowMs(), encoded)),
         () -> {

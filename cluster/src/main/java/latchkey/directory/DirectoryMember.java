@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
 
 /** One of the directory's three members. Everything here runs on the loop. */
 public final class DirectoryMember implements GroupService.Handler<DirectoryRequest> {
-  private static final Replica.Pace PACE = new Replica.Pace(Tail.ENTRIES_IN_FLIGHT, 2, 500);
+  private static final Replica.Pace PACE = new Replica.Pace(Tail.ENTRIES_IN_FLIGHT, 2, 0, 500);
   private static final long MAX_PATIENCE_MS = 3000;
   private static final long PEER_TIMEOUT_MS = 500;
   private static final long READING_MS = 20_000;

@@ -70,7 +70,7 @@ import org.jspecify.annotations.Nullable;
 /** One of a shard's three members. Everything here runs on the loop. */
 public final class StoreMember implements GroupService.Handler<StoreRequest> {
   /** Most of a commit is hand-offs between threads, which the next entries can overlap. */
-  private static final Replica.Pace PACE = new Replica.Pace(3, 1, 250);
+  private static final Replica.Pace PACE = new Replica.Pace(3, 1, 2, 250);
 
   /** Leaves a sender that is ahead the time to hear that nothing was decided. */
   public static final long CATCH_UP_MS = 1000;

@@ -32,7 +32,7 @@ public final class StoredMember<C> {
 
   public StoredMember(StateMachine<C> machine, Codec<C> codec) {
     this.machine = machine;
-    var pace = new Replica.Pace(1, 0, 1000);
+    var pace = new Replica.Pace(1, 0, 0, 1000);
     replica =
         new Replica<>(new StillLoop(NOW_MS), new LoneLog(), machine, codec, pace, new Random(1));
   }
