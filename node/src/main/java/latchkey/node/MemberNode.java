@@ -23,6 +23,7 @@ import latchkey.consensus.raft.Timing;
 import latchkey.directory.DirectoryMember;
 import latchkey.link.LinkListener;
 import latchkey.link.Service;
+import latchkey.linux.Priority;
 import latchkey.model.credentials.JobKey;
 import latchkey.model.estate.Account;
 import latchkey.model.estate.Principal;
@@ -144,6 +145,8 @@ public final class MemberNode {
       @Nullable Path storesRunDir,
       BiFunction<ReplicatedLog, MemberAudit, Service> logic)
       throws IOException, InterruptedException {
+    // A new leader runs much code for the first time, and on a full machine needs its whole share.
+    Priority.lowerOptimizingCompiler();
     var audit = new MemberAudit(node);
     // The listener outlasts the log, which needs it to hand over a leadership.
     LinkListener listener =
