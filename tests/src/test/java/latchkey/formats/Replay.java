@@ -81,7 +81,12 @@ final class Replay {
     call(replica, "restore", new ByteArrayInputStream(snapshot));
   }
 
-  private Object watch(Method method, Object[] arguments) throws Throwable {
+  /** The replica follows, and so would ask for no answers. It gets those that a leader gives. */
+  private Object watch(Method asked, Object[] arguments) throws Throwable {
+    Method method =
+        asked.getName().equals("applyUnheard")
+            ? asked.getDeclaringClass().getMethod("apply", Object.class)
+            : asked;
     try {
       Object result = method.invoke(machine, arguments);
       if (method.getName().equals("apply")) {
