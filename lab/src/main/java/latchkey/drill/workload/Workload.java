@@ -1,6 +1,7 @@
 package latchkey.drill.workload;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A workload file, already scaled. The components are its keys, which docs/internals/drills.md
@@ -28,6 +29,7 @@ public record Workload(
     double noStopShare,
     double jumpHostShare,
     double standInShare,
+    Optional<Double> deadTimeS,
     double accountingShare,
     double crossRegionShare,
     Retransmit retransmit,

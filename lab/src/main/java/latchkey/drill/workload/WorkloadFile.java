@@ -82,6 +82,7 @@ public final class WorkloadFile {
         share(json, "no_stop_share"),
         share(json, "jump_host_share"),
         share(json, "stand_in_share"),
+        json.find("dead_time_s").map(time -> time.number(0, MAX_SECONDS)),
         share(json, "accounting_share"),
         share(json, "cross_region_share"),
         json.find("retransmit")

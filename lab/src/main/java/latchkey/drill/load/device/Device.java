@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.random.RandomGenerator;
 import latchkey.config.LabFile;
 import latchkey.drill.history.Answer;
+import latchkey.drill.history.Clock;
 import latchkey.drill.load.plan.Habits;
 import latchkey.drill.load.plan.Part;
 import latchkey.drill.load.plan.Servers;
@@ -43,6 +44,11 @@ final class Device {
   /** The server of another region that it lists after its own, or -1. */
   private final int abroad;
 
+  private final int first;
+
+  /** How long it keeps away from its first server, once that has failed it. */
+  private final long keepsAwayUs;
+
   private int server;
   private int failures;
   private long movedAtUs;
@@ -67,7 +73,9 @@ final class Device {
     singleConnect = habits.singleConnect();
     sendsStops = habits.sendsStops();
     RandomGenerator random = habits.servers();
-    server = stage.plan().firstServer(region, random);
+    first = stage.plan().firstServer(region, random);
+    server = first;
+    keepsAwayUs = workload.deadTimeS().map(Clock::micros).orElse(Long.MAX_VALUE);
     this.stage = stage;
     abroad =
         workload.standInShare() > 0
@@ -83,6 +91,8 @@ final class Device {
   int chooseServer(RandomGenerator random) {
     if (server == abroad && stage.nowUs() - movedAtUs > DEAD_TIME_US) {
       server = servers.any(random);
+    } else if (server != first && server != abroad && stage.nowUs() - movedAtUs > keepsAwayUs) {
+      server = first;
     }
     return spreads && server != abroad ? servers.any(random) : server;
   }
