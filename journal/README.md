@@ -80,6 +80,7 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [What one of many servers costs](a-cheap-server.md)
 - [Replacing a leader sooner](replacing-a-leader-sooner.md)
 - [Ten times the peak](ten-times-the-peak.md)
+- [Ten times the peak, again](ten-times-the-peak-again.md)
 - [The most that a server carries, and ten times the peak again](the-most-a-server-carries.md)
 - [One late thread holds back a region](one-late-thread.md)
 - [Elected before it has replayed its log](elected-before-it-has-replayed.md)
