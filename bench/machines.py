@@ -21,16 +21,16 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 REGIONS = ("west", "central", "east")
 FILES_PORT = 8000
-DETACHED = {"stdin": subprocess.DEVNULL, "start_new_session": True}
 
 
 class Layout:
     """Which machine runs each process, and each part of the load."""
 
-    def __init__(self, file):
+    def __init__(self, file: Path) -> None:
         facts = json.loads(file.read_text())
         self.prefix, self.shards = facts["prefix"], dict(zip(REGIONS, facts["shards"]))
         self.servers = dict(zip(REGIONS, facts["servers"]))
@@ -45,12 +45,12 @@ class Layout:
             self.machine[f"{region}-server-{n + (region == 'west')}"] = number
         self.machine["west-server-0"] = self.machine["west-server-1"]
 
-    def topology(self, last_machine):
-        def place(name):
+    def topology(self, last_machine: int) -> str:
+        def place(name: str) -> dict[str, Any]:
             ports = {"api": 8444, "tacacs": 4949, "radius": 1813} if name == "west-server-0" else {}
             return {"host": f"{self.prefix}{self.machine[name]}", **ports}
 
-        def region(name):
+        def region(name: str) -> dict[str, Any]:
             servers = [f"{name}-server-{n}" for n in range(self.servers[name] + (name == "west"))]
             shards = range(self.shards[name])
             return {
@@ -67,23 +67,23 @@ class Layout:
 class Machine:
     """The steps. They signal only processes that they started."""
 
-    def __init__(self, options):
+    def __init__(self, options: argparse.Namespace) -> None:
         self.kit, self.number = options.kit.resolve(), options.number
         self.data, self.work = options.data / "run", options.work
         self.launcher = self.work / "release/latchkey"
         self.layout = Layout(self.kit / "layout.json")
         self.names = [name for name, at in self.layout.machine.items() if at == self.number]
 
-    def pack(self):
+    def pack(self) -> None:
         """Beforehand, with a rehearsed release in WORK/release: makes the kit's two archives."""
         shutil.rmtree(self.work / "cluster", ignore_errors=True)
         (self.work / "topology.json").write_text(self.layout.topology(max(self.layout.sites)))
         self.latchkey("init", "topology.json", "--dir", "cluster")
-        for name, more in (("release", []), ("cluster", ["topology.json"])):
-            archive = self.kit / f"{name}.tar.zst"
-            subprocess.run(["tar", "-caf", archive, name, *more], cwd=self.work, check=True)
+        for names in (["release"], ["cluster", "topology.json"]):
+            archive = self.kit / f"{names[0]}.tar.zst"
+            subprocess.run(["tar", "-caf", archive, *names], cwd=self.work, check=True)
 
-    def install(self):
+    def install(self) -> None:
         """Unpacks the kit, and starts this machine's processes with empty disks."""
         self.wipe()
         (self.work / "files").mkdir(parents=True, exist_ok=True)
@@ -94,7 +94,7 @@ class Machine:
         os.sync()
         self.start()
 
-    def fill(self, workload):
+    def fill(self, workload: str) -> None:
         """On machine 0: adds the fleet. It needs only each region's first machine of servers."""
         facts = json.loads((self.kit / workload).read_text())
         (self.work / "first.json").write_text(self.layout.topology(min(self.layout.sites) + 2))
@@ -114,14 +114,14 @@ class Machine:
                 known.append(json.loads(text.replace(f"{last_host}:", f"{place['host']}:")))
         (self.work / "files/lab.json").write_text(json.dumps(lab))
 
-    def save(self):
+    def save(self) -> None:
         """Stops the processes and keeps their state, so that several runs can start from it."""
         self.kill(self.names)
         self.data.mkdir(exist_ok=True)
         folders = [self.data, *Path("/dev/shm").glob("latchkey-*")]
         subprocess.run(["tar", "-cPf", self.work / "saved.tar", *folders], check=True)
 
-    def reset(self):
+    def reset(self) -> None:
         """Starts the kit's release on what was saved, or empty. Stop every machine first."""
         (self.work / "files/faults").unlink(missing_ok=True)
         if not (self.work / "saved.tar").exists():
@@ -133,11 +133,11 @@ class Machine:
         os.sync()
         self.start()
 
-    def stop(self):
+    def stop(self) -> None:
         """Kills this machine's processes, and its load."""
         self.kill([*self.names, "load"])
 
-    def load(self, workload, seed, which="all"):
+    def load(self, workload: str, seed: str, which: str = "all") -> None:
         """Prepares this machine's part, on "all" or the "first" machines. Returns when ready."""
         sites = dict(list(self.layout.sites.items())[: 3 if which == "first" else None])
         if self.number not in sites:
@@ -155,7 +155,7 @@ class Machine:
             time.sleep(0.5)
         print((self.work / "load.log").read_text()[-400:], end="")
 
-    def go(self, start, *faults):
+    def go(self, start: str, *faults: str) -> None:
         """Starts the load at a Unix time. A fault is SECOND,FOR,kill,ID or SECOND,power_loss,REGION."""
         with open(self.work / "start", "a") as out:
             print(start, file=out)
@@ -167,37 +167,42 @@ class Machine:
                 continue
             time.sleep(max(0, float(start) + float(second) - time.time()))
             begin = time.time()
-            self.kill(names) if action == "kill" else self.send(names, signal.SIGSTOP)
+            if action == "kill":
+                self.kill(names)
+            else:
+                self.send(names, signal.SIGSTOP)
             region = REGIONS.index(subject.split("-")[0])
             self.note(do=action, region=region, processes=names, begin=begin, applied=time.time())
             if length:
                 time.sleep(float(length[0]))
                 self.start(names)
 
-    def reboot(self):
+    def reboot(self) -> None:
         """Ends a loss of power: starts the processes again, without what was only in memory."""
         self.kill(self.names)
         self.forget()
         self.start()
 
-    def gather(self, folder, which="all"):
+    def gather(self, folder: str, which: str = "all") -> None:
         """On machine 0: copies every history into a folder, and merges the faults' times there."""
         (self.work / folder).mkdir(exist_ok=True)
         sites = list(self.layout.sites.items())[: 3 if which == "first" else None]
         with ThreadPoolExecutor(len(sites)) as pool:
             jobs = [(at, "history", f"{folder}/{it}-{n}.history") for at, (it, n) in sites]
             list(pool.map(lambda job: self.copy(*job), jobs))
-        merged = {}
+        merged: dict[int, list[dict[str, Any]]] = {}
         for number in range(1, sites[-1][0] + 1):
-            fault = {}
+            fault: dict[str, Any] = {}
             for line in self.copy(number, "faults", "faults").read_text().splitlines():
                 fault |= json.loads(line)
             if fault:
                 key = fault["region"] if fault["do"] == "power_loss" else number
                 merged.setdefault(key, []).append(fault)
-        (self.work / folder / "faults.json").write_text(json.dumps(list(map(span, merged.values()))))
+        (self.work / folder / "faults.json").write_text(
+            json.dumps(list(map(span, merged.values())))
+        )
 
-    def start(self, names=None):
+    def start(self, names: list[str] | None = None) -> None:
         """Starts this machine's processes, and serves its history and faults to machine 0."""
         undo = time.time()
         for name in names or self.names:
@@ -209,16 +214,23 @@ class Machine:
         if faults.exists() and faults.read_text():
             self.note(undo=undo, undone=time.time())
 
-    def unpack(self, name):
+    def unpack(self, name: str) -> None:
         subprocess.run(["tar", "-xf", self.kit / f"{name}.tar.zst"], cwd=self.work, check=True)
 
-    def launch(self, name, *command):
+    def launch(self, name: str, *command: object) -> None:
         with open(self.work / f"{name}.log", "ab") as log:
             words = list(map(str, command))
-            process = subprocess.Popen(words, cwd=self.work, stdout=log, stderr=log, **DETACHED)
+            process = subprocess.Popen(
+                words,
+                cwd=self.work,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+            )
         (self.work / f"{name}.pid").write_text(f"{process.pid} {stat(process.pid)[19]}")
 
-    def pid_of(self, name):
+    def pid_of(self, name: str) -> int | None:
         """Of a process that still runs. Its time of birth tells it from a later one."""
         try:
             pid, birth = (self.work / f"{name}.pid").read_text().split()
@@ -227,42 +239,42 @@ class Machine:
             return None
         return int(pid) if fields[19] == birth and (fields[0], fields[17]) != ("Z", "1") else None
 
-    def send(self, names, number):
+    def send(self, names: list[str], number: int) -> None:
         for pid in filter(None, map(self.pid_of, names)):
             os.kill(pid, number)
 
-    def kill(self, names):
+    def kill(self, names: list[str]) -> None:
         self.send(names, signal.SIGKILL)
         while any(map(self.pid_of, names)):
             time.sleep(0.01)
 
-    def forget(self):
+    def forget(self) -> None:
         for folder in Path("/dev/shm").glob("latchkey-*"):
             shutil.rmtree(folder)
 
-    def wipe(self):
+    def wipe(self) -> None:
         self.stop()
         self.forget()
         shutil.rmtree(self.data, ignore_errors=True)
 
-    def note(self, **facts):
+    def note(self, **facts: object) -> None:
         with open(self.work / "files/faults", "a") as out:
             print(json.dumps(facts), file=out)
 
-    def copy(self, machine, name, target):
+    def copy(self, machine: int, name: str, target: str) -> Path:
         url = f"http://{self.layout.prefix}{machine}:{FILES_PORT}/{name}"
         urllib.request.urlretrieve(url, self.work / target)
         return self.work / target
 
-    def latchkey(self, *words):
+    def latchkey(self, *words: str) -> None:
         subprocess.run([self.launcher, *words], cwd=self.work, check=True)
 
 
-def stat(pid):
+def stat(pid: int | str) -> list[str]:
     return Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
 
 
-def span(parts, clocks_differ_s=0.05):
+def span(parts: list[dict[str, Any]], clocks_differ_s: float = 0.05) -> dict[str, Any]:
     """One fault, from what each machine that it hit wrote down."""
     whole = {**parts[0], "processes": [name for part in parts for name in part["processes"]]}
     for first, last in (("begin", "applied"), ("undo", "undone")):
@@ -271,7 +283,7 @@ def span(parts, clocks_differ_s=0.05):
     return whole
 
 
-def main(kind, names, description):
+def main(kind: type[Machine], names: str, description: str) -> None:
     steps = names.split()
     parser = argparse.ArgumentParser(
         description=description,
