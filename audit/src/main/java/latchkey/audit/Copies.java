@@ -180,6 +180,15 @@ public final class Copies {
     return claims;
   }
 
+  /** For a store member. One that has just started has yet to hear from its servers. */
+  public EndedRuns endedRuns() {
+    return new RegionsRuns(
+        loop,
+        own,
+        members,
+        it -> loop.monotonicMs() - startedMs > YOUTH_MS && stragglers.isGone(it));
+  }
+
   public Writers writers() {
     return writers;
   }

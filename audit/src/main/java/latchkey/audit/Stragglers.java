@@ -256,7 +256,7 @@ final class Stragglers {
     return !lastOf(server).unshared().records().containsAll(Disclosure.unreadOf(server));
   }
 
-  private boolean isGone(String server) {
+  boolean isGone(String server) {
     return loop.monotonicMs() - lastOf(server).atMs() > GONE_MS;
   }
 

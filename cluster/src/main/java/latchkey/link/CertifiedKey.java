@@ -54,9 +54,9 @@ public record CertifiedKey(List<X509Certificate> chain, PrivateKey key) {
     return signature.verify(signed);
   }
 
-  /** The id of the process that a certificate for the link names. */
-  public static String processIn(X509Certificate certificate) throws GeneralSecurityException {
-    return IdentityName.in(certificate).id();
+  /** The process that a certificate for the link names. */
+  public static Identity identityIn(X509Certificate certificate) throws GeneralSecurityException {
+    return IdentityName.in(certificate);
   }
 
   private static Signature signatureFor(Key key) throws GeneralSecurityException {

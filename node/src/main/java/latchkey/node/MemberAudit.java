@@ -8,6 +8,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -23,6 +24,7 @@ import latchkey.audit.disk.Holds;
 import latchkey.audit.disk.Retention;
 import latchkey.audit.disk.Shelf;
 import latchkey.audit.disk.WritersFiles;
+import latchkey.audit.proof.Sealer;
 import latchkey.link.LinkListener;
 import latchkey.link.NettyLoop;
 import latchkey.linux.Priority;
@@ -32,11 +34,16 @@ import latchkey.server.audit.Platforms;
 import latchkey.server.audit.Remasking;
 import latchkey.wire.Feature;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A member's part in the audit log: its own few records and, in a store, copies of others'. */
 final class MemberAudit {
+  private static final Logger LOG = LoggerFactory.getLogger(MemberAudit.class);
   private static final long FILE_BYTES = 128 << 20;
   private static final long TIME_GAP_MS = 500;
+  private static final long SEAL_GAP_MS = 2500;
+  private static final long LONGEST_SEAL_GAP_MS = 60_000;
 
   /** Far less than a writer takes before it refuses. */
   private static final int MOST_QUEUED = 10_000;
@@ -74,12 +81,16 @@ final class MemberAudit {
 
   /** The same, with one record for each detail. */
   void record(String event, String operator, List<String> details) {
+    inARunOfItsOwn(writer -> recordIn(writer, event, operator, details));
+  }
+
+  private void inARunOfItsOwn(Consumer<AuditWriter> recording) {
     Own log = own();
     try (var writer =
         new AuditWriter(
             node.id(), Platforms.NONE, log.loop(), log.shelf()::keep, () -> Health.Room.OK, null)) {
       writer.signWith(AuditLane.signer(node));
-      recordIn(writer, event, operator, details);
+      recording.accept(writer);
     } catch (IOException | CompletionException e) {
       String why =
           "cannot write the audit log in " + node.config.auditDir() + ": " + e.getMessage();
@@ -158,6 +169,42 @@ final class MemberAudit {
     shelf.syncSegmentsOn(syncing);
     listener.serveRecords(syncing, service);
     listener.serveAudit(node.own(new NettyLoop("audit-copies")), service);
+    var sealer =
+        new Sealer(
+            node.id(),
+            copies.endedRuns(),
+            AuditLane.signer(node),
+            System::currentTimeMillis,
+            dir,
+            seals ->
+                inARunOfItsOwn(
+                    it ->
+                        seals.stream()
+                            .map(it::recordSeal)
+                            .toList()
+                            .forEach(CompletableFuture::join)));
+    Thread sealing = Thread.ofPlatform().daemon().name("audit-seal").start(() -> seal(sealer));
+    node.own(sealing::interrupt);
+  }
+
+  private static void seal(Sealer sealer) {
+    try {
+      for (long gapMs = SEAL_GAP_MS; ; ) {
+        Thread.sleep(gapMs);
+        try {
+          sealer.pass();
+          gapMs = SEAL_GAP_MS;
+        } catch (IOException | UncheckedIOException | ExecutionException e) {
+          if (gapMs == SEAL_GAP_MS) {
+            LOG.warn(
+                "Cannot sign the last audit records of a run that has ended: {}", e.toString());
+          }
+          gapMs = Math.min(2 * gapMs, LONGEST_SEAL_GAP_MS);
+        }
+      }
+    } catch (InterruptedException _) {
+      // The member is being stopped.
+    }
   }
 
   private synchronized Own own() {

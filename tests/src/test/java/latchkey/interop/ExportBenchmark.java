@@ -7,13 +7,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import latchkey.audit.Batch;
 import latchkey.audit.Health;
 import latchkey.audit.Ranges;
 import latchkey.audit.Stock;
 import latchkey.audit.Trail;
+import latchkey.audit.VariedRecords;
 import latchkey.audit.disk.AuditFiles;
 import latchkey.audit.disk.Retention;
 import latchkey.audit.disk.Shelf;
@@ -40,6 +41,7 @@ final class ExportBenchmark {
   private static final int KILL_AT_S = 30;
   private static final int RESTART_AT_S = 50;
   private static final int END_AT_S = 90;
+  private static final int DISTINCT_RECORDS = 200_000;
   private static final int TICKS = 100;
 
   private ExportBenchmark() {}
@@ -90,7 +92,10 @@ final class ExportBenchmark {
       int perSecond,
       boolean hasBacklog)
       throws IOException, InterruptedException {
-    var random = new Random(1);
+    var varied = new VariedRecords(2, 3000, VariedRecords.START_MS);
+    List<VariedRecords.Event> events =
+        Stream.generate(varied::next).limit(DISTINCT_RECORDS).toList();
+    int written = 0;
     long startNs = System.nanoTime();
     for (int second = 0; second < (hasBacklog ? KILL_AT_S : END_AT_S); second++) {
       if (second == KILL_AT_S) {
@@ -100,7 +105,8 @@ final class ExportBenchmark {
       }
       for (int tick = 1; tick <= TICKS; tick++) {
         for (int i = 0; i < perSecond / TICKS; i++) {
-          write(writer, random);
+          VariedRecords.Event event = events.get(written++ % events.size());
+          writer.note(event.name(), event.fields());
         }
         Duration due = Duration.ofSeconds((long) second * TICKS + tick).dividedBy(TICKS);
         Thread.sleep(due.minusNanos(System.nanoTime() - startNs));
@@ -115,27 +121,6 @@ final class ExportBenchmark {
               .filter(line -> line.startsWith("latchkey_export"))
               .toList());
     }
-  }
-
-  private static void write(AuditWriter writer, Random random) {
-    writer.note(
-        "account",
-        "record",
-        "command",
-        "device",
-        "west-ios-" + random.nextInt(100_000),
-        "user",
-        "job-" + random.nextInt(10_000),
-        "port",
-        "tty" + random.nextInt(16),
-        "remote_address",
-        "192.0.2." + random.nextInt(256),
-        "protocol",
-        "tacacs",
-        "command",
-        "show interfaces GigabitEthernet0/" + random.nextInt(48) + " <cr>",
-        "details",
-        "task_id=" + random.nextInt(1 << 20) + " timezone=UTC service=shell priv-lvl=15");
   }
 
   private static ServerOptions options(Daemon sink, Certificates files) throws IOException {

@@ -109,6 +109,16 @@ class ExportIT {
     assertThat(Launcher.resultOf(shell.redirectErrorStream(true).start()).output())
         .isEqualTo("signer.pem: OK\nVerified OK\n");
 
+    Object[] verify = {"audit", "verify", "--checkpoints", kept, "--lab", dir.resolve("lab")};
+    account("west", 1);
+    lab.kill(List.of("west-server-0"), false);
+    Patience.await(
+        TestFleet.PATIENCE,
+        () -> !outputOf(verify).contains("unsigned  west-server-0/"),
+        () -> "no member has sealed the end of a run that crashed");
+    lab.start(List.of("west-server-0"));
+    lab.awaitServing(SERVERS, TestFleet.PATIENCE);
+
     String device = fleet.device("west-linux-0").name();
     account("west", 1);
     Path live = lab.auditDir("west-server-0").resolve("audit.jsonl");
@@ -118,7 +128,6 @@ class ExportIT {
         () -> "the last record is not signed");
     Patience.sleep(Duration.ofSeconds(2)); // In case that one was on its way already.
     lab.kill(List.of("west-server-0"), false);
-    Object[] verify = {"audit", "verify", "--checkpoints", kept, "--lab", dir.resolve("lab")};
     Launcher.Result sound = Launcher.run(dir, verify);
     assertThat(sound.status()).as(sound.output()).isZero();
 
@@ -143,6 +152,14 @@ class ExportIT {
                 .metrics(lab.file().region("west").servers().getFirst())
                 .contains("latchkey_audit_damaged_files{process=\"west-server-0\"} 1"),
         () -> "the damage is not reported");
+  }
+
+  private String outputOf(Object[] command) {
+    try {
+      return Launcher.run(dir, command).output();
+    } catch (IOException | InterruptedException e) {
+      throw new AssertionError(e);
+    }
   }
 
   private static String lastLineOf(Path file) {

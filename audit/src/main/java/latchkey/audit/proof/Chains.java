@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingLong;
 
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import latchkey.audit.Stored;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class Chains {
   /** From this level on, every process signs. */
   private static final int SIGNING_LEVEL = 7;
+
+  /**
+   * Members seal a run within seconds of each other. A later seal may be of records that were put
+   * on its member's disk since, and does not count.
+   */
+  private static final long SEALS_APART_MS = 300_000;
 
   /** A stretch, and the statement that it is in. */
   record Signed(RunId run, Stretch stretch, Statement statement) {}
@@ -29,11 +37,17 @@ final class Chains {
     final TreeMap<Long, Statement> statements = new TreeMap<>();
     final TreeMap<Long, Signed> stretches = new TreeMap<>();
     @Nullable Statement opening;
+
+    /** They may overlap each other, and the run's own. */
+    final List<Signed> sealed = new ArrayList<>();
+
+    long sealedFrom = Long.MAX_VALUE;
   }
 
   private final List<X509Certificate> authorities;
   private final Findings findings;
   private final Map<RunId, Chain> chains = new HashMap<>();
+  private final Map<RunId, List<Statement>> seals = new HashMap<>();
   private final Set<RunId> untrusted = new HashSet<>();
   private final Set<X509Certificate> trusted = new HashSet<>();
 
@@ -87,7 +101,8 @@ final class Chains {
   void addLate(String line) {
     try {
       Checkpoint late = Checkpoint.in(line);
-      if (trusted.contains(late.certificate) || isSignedByAnAuthority(late.certificate)) {
+      if (!late.statement.isSeal()
+          && (trusted.contains(late.certificate) || isSignedByAnAuthority(late.certificate))) {
         begunMeanwhile.add(new RunId(late.statement.server(), late.statement.run()));
       }
     } catch (GeneralSecurityException _) {
@@ -110,7 +125,48 @@ final class Chains {
               allSignFromMs = Math.min(allSignFromMs, next.timeMs());
             }
           }
+          if (before != null && !before.isLast()) {
+            takeSeals(run, chain, before.end());
+          }
         });
+  }
+
+  /** A run that was only paused has gone on to sign what was sealed then. */
+  private void takeSeals(RunId run, Chain chain, long signedUntil) {
+    List<Statement> needed =
+        seals.getOrDefault(run, List.of()).stream()
+            .filter(it -> it.end() > signedUntil)
+            .sorted(comparingLong(Statement::timeMs))
+            .toList();
+    var known = new HashSet<Stretch>();
+    for (Statement seal : needed) {
+      if (seal.timeMs() - needed.getFirst().timeMs() <= SEALS_APART_MS) {
+        chain.sealedFrom = Math.min(chain.sealedFrom, seal.first());
+        seal.stretches().stream()
+            .filter(known::add)
+            .forEach(it -> chain.sealed.add(new Signed(run, it, seal)));
+      }
+    }
+    if (!needed.isEmpty()) {
+      Statement first = needed.getFirst();
+      String how = "first by " + first.sealedBy() + " at " + Instant.ofEpochMilli(first.timeMs());
+      chain.sealed.stream()
+          .map(Signed::stretch)
+          .filter(it -> it.end() > signedUntil)
+          .forEach(
+              it ->
+                  findings.add(
+                      Finding.Kind.SEALED, run, Math.max(it.first(), signedUntil), it.end(), how));
+    }
+  }
+
+  List<Signed> sealing(RunId run, long seq) {
+    Chain chain = chains.get(run);
+    return chain == null || seq < chain.sealedFrom
+        ? List.of()
+        : chain.sealed.stream()
+            .filter(it -> it.stretch().first() <= seq && seq < it.stretch().end())
+            .toList();
   }
 
   @Nullable Signed covering(RunId run, long seq) {
@@ -120,7 +176,9 @@ final class Chains {
   }
 
   List<Signed> everyStretch() {
-    return chains.values().stream().flatMap(it -> it.stretches.values().stream()).toList();
+    return chains.values().stream()
+        .flatMap(it -> Stream.concat(it.stretches.values().stream(), it.sealed.stream()))
+        .toList();
   }
 
   boolean hasExpired(long timeMs) {
@@ -157,7 +215,13 @@ final class Chains {
       trusted.add(checkpoint.certificate);
     }
     if (!trusted.contains(checkpoint.certificate)) {
-      untrusted.add(run);
+      if (!statement.isSeal()) {
+        untrusted.add(run);
+      }
+      return;
+    }
+    if (statement.isSeal()) {
+      seals.computeIfAbsent(run, _ -> new ArrayList<>()).add(statement);
       return;
     }
     Chain chain = chains.computeIfAbsent(run, _ -> new Chain());

@@ -11,6 +11,7 @@ import java.util.Base64;
 import java.util.Set;
 import latchkey.audit.Stored;
 import latchkey.link.CertifiedKey;
+import latchkey.link.Identity;
 
 /** An audit record that holds a {@link Statement}, signed with its writer's key for the link. */
 public final class Checkpoint {
@@ -61,8 +62,9 @@ public final class Checkpoint {
   }
 
   /**
-   * Throws unless the certificate names the statement's server, and its key has signed it. Whether
-   * that certificate is to be trusted is the caller's to say.
+   * Throws unless the certificate names the statement's server, or the store member that has sealed
+   * it, and its key has signed it. Whether that certificate is to be trusted is the caller's to
+   * say.
    */
   static Checkpoint in(String line) throws GeneralSecurityException {
     try {
@@ -74,12 +76,18 @@ public final class Checkpoint {
       byte[] signature = Base64.getDecoder().decode(Stored.field(line, SIGNATURE));
       var statement = Statement.parse(text);
       if (!CertifiedKey.hasSigned(certificate, text.getBytes(ISO_8859_1), signature)
-          || !CertifiedKey.processIn(certificate).equals(statement.server())) {
+          || !maySign(CertifiedKey.identityIn(certificate), statement)) {
         throw new SignatureException("its server has not signed it");
       }
       return new Checkpoint(statement, certificate);
     } catch (IllegalArgumentException e) {
       throw new SignatureException("it is malformed", e);
     }
+  }
+
+  private static boolean maySign(Identity signer, Statement statement) {
+    return statement.isSeal()
+        ? signer.kind() == Identity.Kind.STORE && signer.id().equals(statement.sealedBy())
+        : signer.id().equals(statement.server());
   }
 }

@@ -85,12 +85,17 @@ final class FileCheck implements Consumer<String> {
       endStretch(progress);
       signed = progress.signed = chains.covering(run, record.seq());
     }
-    if (signed == null) {
+    List<Chains.Signed> sealed = chains.sealing(run, record.seq());
+    if (signed == null && sealed.isEmpty()) {
       judgeUncovered(run, record);
-    } else {
-      byte[] hash = hasher.hashOf(record.json(), 0, record.json().length()).clone();
-      progress.copies.add(new Fragments.Copy(record.seq(), hash, file));
+      return;
     }
+    byte[] hash = hasher.hashOf(record.json(), 0, record.json().length()).clone();
+    var copy = new Fragments.Copy(record.seq(), hash, file);
+    if (signed != null) {
+      progress.copies.add(copy);
+    }
+    sealed.forEach(it -> listener.found(it, List.of(copy), false));
   }
 
   /** A checkpoint that was written after the checkpoints were read is like any newer record. */

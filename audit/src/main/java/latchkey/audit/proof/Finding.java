@@ -18,7 +18,9 @@ public record Finding(Kind kind, String records, String detail) {
     DAMAGED,
     /** Signed under an authority that the auditor has not given. */
     UNTRUSTED,
-    /** From before checkpoints, or after the last of a run that crashed or still goes on. */
+    /** At the end of a run that crashed, and signed by a member that held them then. */
+    SEALED,
+    /** From before checkpoints, or after all that is signed of a run. */
     UNSIGNED,
     /** Missing, and past the retention. */
     EXPIRED,

@@ -3,7 +3,6 @@ package latchkey.audit.proof;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -25,7 +24,7 @@ public final class Notary {
   static final long LONGEST_UNSIGNED_MS = 60_000;
 
   /** A checkpoint then fits in the 2,048 bytes that every syslog collector takes. */
-  private static final int MOST_STRETCHES = 10;
+  static final int MOST_STRETCHES = 10;
 
   private static final long LOOK_GAP_MS = 1000;
 
@@ -84,7 +83,8 @@ public final class Notary {
     earlyTurnsUsedUntilMs = loop.monotonicMs();
     long nowMs = clock.getAsLong();
     last =
-        new Statement(server, run, 1, List.of(), "", nowMs, nowMs, nowMs, 0, retentionMs(), false);
+        new Statement(
+            server, run, 1, List.of(), "", nowMs, nowMs, nowMs, 0, signer.retentionMs(), false, "");
     opening = signed(last);
   }
 
@@ -212,8 +212,9 @@ public final class Notary {
             hasNews ? newsAtWallMs : nowMs,
             nowMs,
             signer.level().getAsInt(),
-            retentionMs(),
-            isLast);
+            signer.retentionMs(),
+            isLast,
+            "");
     last = next;
     stretches.clear();
     hasNews = false;
@@ -238,9 +239,5 @@ public final class Notary {
         .exceptionallyComposeAsync(
             _ -> loop.after(gapMs).thenCompose(_ -> keep(fields, nextGapMs)).thenRun(() -> {}),
             loop);
-  }
-
-  private long retentionMs() {
-    return signer.retention().map(Duration::toMillis).orElse(0L);
   }
 }

@@ -14,7 +14,8 @@ import latchkey.link.CertifiedKey;
  * @param threads where the signing is done, which takes about a millisecond
  */
 public record Signer(
-    Supplier<CertifiedKey> key,
-    IntSupplier level,
-    Optional<Duration> retention,
-    Executor threads) {}
+    Supplier<CertifiedKey> key, IntSupplier level, Optional<Duration> retention, Executor threads) {
+  long retentionMs() {
+    return retention.map(Duration::toMillis).orElse(0L);
+  }
+}

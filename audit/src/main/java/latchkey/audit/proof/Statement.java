@@ -20,6 +20,8 @@ import java.util.stream.Stream;
  * @param level the feature level that its writer knew to be committed
  * @param retentionMs its writer's {@code audit_retention}, or 0
  * @param isLast whether its run ends with it
+ * @param sealedBy nothing, or the store member that has {@linkplain Sealer sealed} these records in
+ *     their writer's place. Such a statement is in no chain
  */
 record Statement(
     String server,
@@ -32,7 +34,8 @@ record Statement(
     long timeMs,
     int level,
     long retentionMs,
-    boolean isLast) {
+    boolean isLast,
+    String sealedBy) {
   /** Nothing else that a process's key signs can start so. */
   private static final String FORM = "latchkey-audit-1";
 
@@ -60,7 +63,8 @@ record Statement(
             timeMs(words, "time"),
             Integer.parseInt(words.getOrDefault("level", "")),
             Long.parseLong(words.getOrDefault("retention_ms", "")),
-            Boolean.parseBoolean(words.get("last")));
+            Boolean.parseBoolean(words.get("last")),
+            words.getOrDefault("sealed_by", ""));
     if (!statement.text().equals(text)) {
       throw new IllegalArgumentException("it is of no known form");
     }
@@ -70,7 +74,7 @@ record Statement(
   String text() {
     return String.join(
         " ",
-        FORM,
+        isSeal() ? FORM + " sealed_by=" + sealedBy : FORM,
         "server=" + server,
         "run=" + run,
         "first=" + first,
@@ -82,6 +86,10 @@ record Statement(
         "retention_ms=" + retentionMs,
         "previous=" + previous,
         "stretches=" + stretches.stream().map(Stretch::text).collect(joining(",")));
+  }
+
+  boolean isSeal() {
+    return !sealedBy.isEmpty();
   }
 
   String hash() {

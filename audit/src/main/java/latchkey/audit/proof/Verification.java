@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import latchkey.audit.Ranges;
 import latchkey.audit.disk.AuditFiles;
 
 /**
@@ -81,16 +83,21 @@ public final class Verification {
     chains.link(nowMs);
     readEach(source -> check(source, findings, this::sort));
     addTheProvedCopiesOfFragments();
-    long count = 0;
+    var sound = new ArrayList<Ranges.Range>();
     for (Chains.Signed signed : chains.everyStretch()) {
       Fragments found = fragments.get(signed.stretch());
       boolean isWhole = proved.containsKey(signed.stretch());
       if (found != null || !isWhole) {
         isWhole = (found == null ? new Fragments(signed) : found).judge(chains, findings);
       }
-      count += isWhole ? signed.stretch().count() : 0;
+      if (isWhole) {
+        RunId run = signed.run();
+        sound.add(
+            new Ranges.Range(
+                run.server(), run.run(), signed.stretch().first(), signed.stretch().end()));
+      }
     }
-    return new Verdict(count, findings.all());
+    return new Verdict(new Ranges(sound).count(), findings.all());
   }
 
   private FileCheck.Listener sort(Source source) {

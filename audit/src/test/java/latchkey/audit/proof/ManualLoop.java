@@ -22,6 +22,10 @@ final class ManualLoop implements Loop {
     nowMs = endMs;
   }
 
+  void crash() {
+    tasks.clear();
+  }
+
   @Override
   public void execute(Runnable task) {
     schedule(0, task);

@@ -12,8 +12,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import latchkey.audit.Batch;
+import latchkey.audit.EndedRuns;
+import latchkey.audit.Ranges;
 import latchkey.audit.Stored;
 import latchkey.audit.VariedRecords;
 import latchkey.link.Authority;
@@ -26,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 class VerificationTest {
   private static final Authority AUTHORITY = Authority.create("test");
   private static final Identity SERVER = new Identity("s", Identity.Kind.SERVER, "west");
+  private static final Identity MEMBER = new Identity("m", Identity.Kind.STORE, "west");
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
 
   @TempDir Path dir;
@@ -184,6 +188,59 @@ class VerificationTest {
   }
 
   @Test
+  void aMemberSealsTheEndOfARunThatCrashedOnce() throws Exception {
+    new Run("a").write(13_000);
+    loop.crash();
+    new Run("b").write(5).stop();
+    assertThat(findings()).containsExactly("unsigned s/a/9218-9301", "unsigned s/a/9303-13002");
+    assertThat(alarms(all -> all.set(12_000, renumbered(all.get(7), "a", 12_001)))).isEmpty();
+
+    seal(MEMBER, "one");
+    int sealed = lines.size();
+    seal(MEMBER, "one");
+    assertThat(lines).hasSize(sealed).allMatch(it -> it.length() < 1950);
+    assertThat(findings()).containsExactly("sealed s/a/9218-13002");
+    assertThat(verify(_ -> {}).proved()).isEqualTo(13_002 + 6);
+    assertThat(alarms(all -> all.set(12_000, renumbered(all.get(7), "a", 12_001))))
+        .containsExactly("changed s/a/12001");
+    assertThat(alarms(all -> all.subList(12_990, 13_002).clear()))
+        .containsExactly("missing s/a/12991-13002");
+  }
+
+  @Test
+  void onlyAMembersPromptSealCounts() throws Exception {
+    new Run("a").write(10);
+    loop.crash();
+    seal(new Identity("m", Identity.Kind.SERVER, "west"), "forger");
+    assertThat(findings()).contains("unsigned s/a/2-11", "changed m/forger/1");
+
+    lines.removeLast();
+    seal(MEMBER, "one");
+    lines.add(renumbered(lines.get(5), "a", 12));
+    pass(60_000);
+    seal(MEMBER, "two");
+    assertThat(findings()).as("a copy that came late").containsExactly("sealed s/a/1-12");
+
+    lines.add(renumbered(lines.get(5), "a", 13));
+    pass(300_000);
+    seal(MEMBER, "three");
+    assertThat(findings()).containsExactly("sealed s/a/1-12", "unsigned s/a/13");
+  }
+
+  @Test
+  void aSealOfARunThatWasOnlyPausedChangesNothing() throws Exception {
+    Run paused = new Run("a").write(10);
+    seal(MEMBER, "one");
+    pass(600_000);
+    assertThat(findings()).isEmpty();
+
+    paused.write(3);
+    loop.crash();
+    seal(MEMBER, "two");
+    assertThat(findings()).containsExactly("sealed s/a/12-15");
+  }
+
+  @Test
   void onlyWhatIsPastTheRetentionMayGo() throws IOException {
     retention = Optional.of(Duration.ofDays(2));
     var run = new Run("a");
@@ -217,6 +274,51 @@ class VerificationTest {
         .isEqualTo(
             new Verification.Verdict(
                 0, List.of(new Finding(Finding.Kind.UNTRUSTED, "s/a/2-11", ""))));
+  }
+
+  /** A member with a folder of this name takes each of the server's runs to have ended. */
+  private void seal(Identity member, String name) throws Exception {
+    List<Stored> held =
+        lines.stream().map(Stored::parse).filter(it -> it.server().equals("s")).toList();
+    var runs =
+        new EndedRuns() {
+          @Override
+          public CompletableFuture<Ranges> lastRecords() {
+            return completedFuture(
+                Ranges.union(
+                    Batch.of(held).ranges().list().stream()
+                        .map(it -> Ranges.of(it.server(), it.run(), it.end() - 1, it.end()))
+                        .toList()));
+          }
+
+          @Override
+          public CompletableFuture<Batch> read(Ranges wanted) {
+            return completedFuture(
+                Batch.of(held.stream().filter(wanted::contains).limit(3000).toList()));
+          }
+        };
+    CertifiedKey own = AUTHORITY.issue(member);
+    var sealer =
+        new Sealer(
+            "m",
+            runs,
+            new Signer(() -> own, () -> 7, retention, Runnable::run),
+            this::nowMs,
+            Files.createDirectories(dir.resolve(name)),
+            seals -> {
+              for (int i = 0; i < seals.size(); i++) {
+                var seal = new VariedRecords.Event(nowMs(), Checkpoint.EVENT, seals.get(i));
+                lines.add(seal.line("m", name, i + 1));
+              }
+            });
+    sealer.pass();
+    sealer.pass();
+  }
+
+  private List<String> findings() throws IOException {
+    return verify(_ -> {}).findings().stream()
+        .map(it -> it.kind().label() + " " + it.records())
+        .toList();
   }
 
   private long nowMs() {

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import latchkey.audit.Batch;
 import latchkey.audit.Health;
@@ -135,6 +136,11 @@ public final class AuditWriter implements Audit, Closeable {
     return submit(wallMs, event, fields, Haste.URGENT, true);
   }
 
+  /** Keeps a checkpoint that this process has made for another's records. */
+  public CompletableFuture<Void> recordSeal(String[] fields) {
+    return awaited(waiter -> commit.add(common, checkpoint(fields), Haste.URGENT, true, waiter, 0));
+  }
+
   @Override
   public void note(String event, String... fields) {
     if (takesOrdinary()) {
@@ -213,6 +219,11 @@ public final class AuditWriter implements Audit, Closeable {
     if (!vital && !takesOrdinary()) {
       return failedFuture(new IOException("the disks of the audit log are full"));
     }
+    return awaited(waiter -> add(wallMs, event, fields, haste, vital, waiter));
+  }
+
+  /** {@code queue} says whether it has taken the record. */
+  private CompletableFuture<Void> awaited(Predicate<Recorder.Waiter> queue) {
     var answer = new CompletableFuture<Void>();
     Recorder.Waiter waiter =
         (_, kept) -> {
@@ -222,7 +233,7 @@ public final class AuditWriter implements Audit, Closeable {
             answer.completeExceptionally(new IOException(commit.trouble()));
           }
         };
-    if (!add(wallMs, event, fields, haste, vital, waiter)) {
+    if (!queue.test(waiter)) {
       waiter.settled(0, false);
     }
     return answer;
@@ -269,14 +280,18 @@ public final class AuditWriter implements Audit, Closeable {
   }
 
   private Notary.Written writeCheckpoint(String[] fields) {
+    var tray = new Tray();
+    tray.add(checkpoint(fields));
+    return keep(List.of(tray), true);
+  }
+
+  private Draft checkpoint(String[] fields) {
     var draft = new Draft(server, platforms, OVERHEAD_BYTES);
     draft.begin(clock.getAsLong(), Checkpoint.EVENT, null);
     for (int i = 1; i < fields.length; i += 2) {
       draft.word(fields[i - 1], fields[i]);
     }
-    var tray = new Tray();
-    tray.add(draft);
-    return keep(List.of(tray), true);
+    return draft;
   }
 
   private Notary.Written keep(List<Tray> trays, boolean vital) {
