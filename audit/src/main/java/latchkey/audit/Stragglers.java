@@ -70,7 +70,7 @@ final class Stragglers {
   private final Map<String, Heard> lastCounted = new HashMap<>();
 
   private final Map<Loss, Long> lostAtMs = new HashMap<>();
-  private final Set<Loss> logged = new HashSet<>();
+  private final Set<String> logged = new HashSet<>();
   private final Set<String> loggedOldFiles = new HashSet<>();
   private volatile boolean awaitsAServer;
 
@@ -220,10 +220,10 @@ final class Stragglers {
     replaced.removeIf(last -> members.all.stream().allMatch(it -> leftNothingUnseenAt(it, last)));
     lostAtMs.entrySet().removeIf(it -> isMadeGood(it.getKey(), it.getValue()));
     awaitsAServer = !lostAtMs.isEmpty();
-    logged.retainAll(lostAtMs.keySet());
+    logged.removeIf(server -> lostAtMs.keySet().stream().noneMatch(it -> it.server().equals(server)));
     lostAtMs.forEach(
         (loss, atMs) -> {
-          if (loop.monotonicMs() - atMs > GONE_MS && isGone(loss.server()) && logged.add(loss)) {
+          if (loop.monotonicMs() - atMs > GONE_MS && isGone(loss.server()) && logged.add(loss.server())) {
             LOG.warn(
                 "{} may have lost the last audit records of {}. Searches name this region until that server, or a replacement with its id, has reported",
                 loss.member(),

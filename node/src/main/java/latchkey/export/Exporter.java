@@ -51,9 +51,13 @@ final class Exporter implements Runnable {
   /** Whether that allows for what was owed when this process began. */
   private volatile boolean hasLooked;
 
-  /** Reads a backlog's next batch while the last is sent. Its thread lasts only as long as that. */
-  private final ExecutorService reader =
-      new ThreadPoolExecutor(0, 1, 1, MINUTES, new LinkedBlockingQueue<>(), Exporters.THREADS);
+  /**
+   * One batch of a backlog is read and another masked while a third is sent. These threads last
+   * only as long as that.
+   */
+  private final ExecutorService reader = briefThread();
+
+  private final ExecutorService masker = briefThread();
 
   private int failures;
   private long nextComplaintNs;
@@ -112,6 +116,7 @@ final class Exporter implements Runnable {
       // What is unconfirmed is sent again after the next start.
     } finally {
       reader.shutdownNow();
+      masker.shutdownNow();
     }
   }
 
@@ -135,6 +140,7 @@ final class Exporter implements Runnable {
     long gapMs = roundMs / LOOKS;
     Ranges sent = Ranges.union(unconfirmed.stream().map(Extent::ranges).toList());
     Future<Batch> ahead = null;
+    Future<Batch> masked = null;
     do {
       long recentMs = trail.nowMs() - gapMs;
       Batch batch = ahead == null ? next(sent) : resultOf(ahead);
@@ -142,12 +148,27 @@ final class Exporter implements Runnable {
       sent = withIt;
       boolean caughtUp = batch.isEmpty() || batch.extent().newestMs() >= recentMs;
       ahead = caughtUp || System.nanoTime() - endNs >= 0 ? null : reader.submit(() -> next(withIt));
+      Future<Batch> earlier = masked;
+      masked = ahead == null ? null : masker.submit(() -> mask(batch));
       if (!batch.isEmpty()) {
         unconfirmed.add(batch.extent());
-        sink.send(isMaskedAlready(batch) ? batch : remasking.apply(batch));
+      }
+      if (earlier != null) {
+        sink.send(resultOf(earlier));
+      }
+      if (masked == null && !batch.isEmpty()) {
+        sink.send(mask(batch));
       }
       Thread.sleep(caughtUp ? gapMs : 0);
     } while (ahead != null || System.nanoTime() - endNs < 0);
+  }
+
+  private static ExecutorService briefThread() {
+    return new ThreadPoolExecutor(0, 1, 1, MINUTES, new LinkedBlockingQueue<>(), Exporters.THREADS);
+  }
+
+  private Batch mask(Batch batch) {
+    return isMaskedAlready(batch) ? batch : remasking.apply(batch);
   }
 
   private static Batch resultOf(Future<Batch> read) throws IOException, InterruptedException {
