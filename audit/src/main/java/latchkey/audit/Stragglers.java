@@ -220,10 +220,13 @@ final class Stragglers {
     replaced.removeIf(last -> members.all.stream().allMatch(it -> leftNothingUnseenAt(it, last)));
     lostAtMs.entrySet().removeIf(it -> isMadeGood(it.getKey(), it.getValue()));
     awaitsAServer = !lostAtMs.isEmpty();
-    logged.removeIf(server -> lostAtMs.keySet().stream().noneMatch(it -> it.server().equals(server)));
+    logged.removeIf(
+        server -> lostAtMs.keySet().stream().noneMatch(it -> it.server().equals(server)));
     lostAtMs.forEach(
         (loss, atMs) -> {
-          if (loop.monotonicMs() - atMs > GONE_MS && isGone(loss.server()) && logged.add(loss.server())) {
+          if (loop.monotonicMs() - atMs > GONE_MS
+              && isGone(loss.server())
+              && logged.add(loss.server())) {
             LOG.warn(
                 "{} may have lost the last audit records of {}. Searches name this region until that server, or a replacement with its id, has reported",
                 loss.member(),
