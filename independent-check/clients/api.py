@@ -84,7 +84,8 @@ class Api:
         body = {"request_id": new_request_id(), "duration": f"{seconds}s", "reason": "a check"}
         facts = {"user": sign_in.user, "sign_in": sign_in.id, "request": body["request_id"]}
         with recorded(self._writer, "extend", server, seconds=seconds, **facts) as call:
-            reply = self._ask(call, server, "/v1/emergency/extensions", body, sign_in)
+            answers = ANSWERS | {504: UNDECIDED}
+            reply = self._ask(call, server, "/v1/emergency/extensions", body, sign_in, answers)
             call.text = reply.get("state", "")
         return call
 
@@ -223,9 +224,9 @@ class Api:
             call.index = reply.get("index") or 0
         return call
 
-    def _ask(self, call, server, path, body=None, sign_in=None):
+    def _ask(self, call, server, path, body=None, sign_in=None, answers=ANSWERS):
         status, reply = self._https.send(server.api, path, body, sign_in and sign_in.credential)
-        if status not in ANSWERS:
+        if status not in answers:
             raise Garbled(f"{status} {reply}")
-        call.answer, call.reason = ANSWERS[status], reply.get("code", "")
+        call.answer, call.reason = answers[status], reply.get("code", "")
         return reply
