@@ -30,26 +30,40 @@ FORGERIES: dict[str, Callable[[list[str], int], list[str]]] = {
 def check(lab: Lab, kept: list[dict], writer: Writer, folder: Path, rng: random.Random) -> None:
     """The lab is down, and `kept` are the checkpoints that a search gave before that."""
     folder.mkdir()
-    calls, server = Labelled(writer, feature="proof"), rng.choice(lab.fleet.servers)
+    crashed = {_fields(each)["server"] for each in kept if "sealed_by" in _fields(each)}
+    server = rng.choice([it for it in lab.fleet.servers if it.id in crashed] or lab.fleet.servers)
+    calls = Labelled(writer, feature="proof")
     _verify(calls, server, "", _saved(folder / "all.jsonl", kept), "--lab", lab.folder)
 
-    its = [each for each in kept if each["server"] == server.id]
-    lines = latchkey("audit", "cat", server.audit_dir).stdout.split("\n")[:-1]
-    places = {_name(json.loads(line)): at for at, line in enumerate(lines)}
-    signed = []
+    its = [each for each in kept if _fields(each)["server"] == server.id]
+    stored = _stored(lab, server)
+    lines, places = list(stored.values()), {name: at for at, name in enumerate(stored)}
+    signed: list[int] = []
+    sealed: list[int] = []
     for checkpoint in its:
         with recorded(calls, "checkpoint", server, request=str(_name(checkpoint))) as call:
             stretches = _stretches(checkpoint, places)
             call.reason = _mismatch(stretches, lines) or _bad_signature(checkpoint, lab, folder)
             call.answer = NO if call.reason else YES
-        signed += [at for _, some in stretches for at in some[:-1]]
+        covered = sealed if "sealed_by" in _fields(checkpoint) else signed
+        covered += [at for _, some in stretches for at in some[:-1]]
 
     trusted = _saved(folder / "its.jsonl", its), "--ca", lab.fleet.ca
-    for forgery, forge in FORGERIES.items():
-        forged = folder / (forgery or "sound") / "audit.jsonl"
-        forged.parent.mkdir()
-        forged.write_text("\n".join([*forge(lines, rng.choice(signed)), ""]), encoding="utf-8")
-        _verify(calls, server, forgery.partition(" ")[0], *trusted, forged.parent)
+    # What a crashed run left unsigned has only a store member's seal.
+    for whose, among in (("signed", signed), ("sealed", sorted(set(sealed) - set(signed)))):
+        for forgery, forge in FORGERIES.items() if among else ():
+            forged = folder / f"{whose} {forgery or 'sound'}" / "audit.jsonl"
+            forged.parent.mkdir()
+            forged.write_text("\n".join([*forge(lines, rng.choice(among)), ""]), encoding="utf-8")
+            _verify(calls, server, forgery.partition(" ")[0], *trusted, forged.parent)
+
+
+def _stored(lab: Lab, server: Server) -> dict[tuple[str, int], str]:
+    """Each of its records that any copy has, in order."""
+    copies = lab.folder.glob(f"{server.region}-*/audit/copies")
+    lines = latchkey("audit", "cat", server.audit_dir, *copies).stdout.split("\n")[:-1]
+    entries = zip(map(json.loads, lines), lines)
+    return dict(sorted((_name(it), line) for it, line in entries if it["server"] == server.id))
 
 
 def _verify(calls: Labelled, server: Server, flaw: str, kept: Path, *words: object) -> None:
@@ -58,12 +72,13 @@ def _verify(calls: Labelled, server: Server, flaw: str, kept: Path, *words: obje
         call.answer = {0: YES, 1: NO}.get(done.returncode, UNDECIDED)
         findings = json.loads(done.stdout or "{}").get("findings", [])
         call.reason = " ".join(sorted({each["kind"] for each in findings})) or done.stderr
-        call.text = " ".join(each["records"] for each in findings if each["kind"] != "unsigned")
+        alarms = (each for each in findings if each["kind"] not in ("unsigned", "sealed"))
+        call.text = " ".join(each["records"] for each in alarms)
 
 
 def _stretches(checkpoint: dict, places: dict[tuple[str, int], int]) -> list[tuple[str, list[int]]]:
     """The hash of each that must be there, and the places of those of its records that are."""
-    fields = dict(word.split("=") for word in checkpoint["signed"].split()[1:])
+    fields = _fields(checkpoint)
     seq, found = int(fields["first"]), []
     for stretch in fields["stretches"].replace(",", " ").split():
         count, kind, digest = stretch.split(":")[:3]
@@ -96,6 +111,10 @@ def _bad_signature(checkpoint: dict, lab: Lab, folder: Path) -> str:
         if done.returncode:
             return f"openssl {words[0]}: {done.stdout}{done.stderr}"
     return ""
+
+
+def _fields(checkpoint: dict) -> dict[str, str]:
+    return dict(word.split("=") for word in checkpoint["signed"].split()[1:])
 
 
 def _name(entry: dict) -> tuple[str, int]:
