@@ -87,11 +87,8 @@ def service(history: History) -> Iterator[Tally]:
     for call in _of(history, SIGN_IN, "extend", *USES):
         region = history.region(call)
         if call.op == SIGN_IN:
-            began = max(
-                it.sent
-                for it in challenges.get((call.server, call.user), [call])
-                if it.sent <= call.sent
-            )
+            drawn = challenges.get((call.server, call.user), ())
+            began = max((it.sent for it in drawn if it.sent <= call.sent), default=call.sent)
         else:
             began = made[call.sign_in].sent
         # A round that was under way as the cut began may still end an earlier one.

@@ -47,6 +47,11 @@ class Emergencies(Featured):
         self.ask(25, "emergency_sign_in", sign_in="again", request="signature")
         self.breaks("P18a")
 
+    def test_a_replay_may_come_to_a_server_before_any_challenge_of_its_own(self) -> None:
+        self.ask(25, "emergency_sign_in", request="signature", flaw="spent", **REVOKED)
+        self.ask(26, "challenge")
+        self.holds("P18a")
+
     def test_an_ordinary_grant_gives_nothing(self) -> None:
         self.ask(30, "command", flaw="only an ordinary grant permits it")
         self.breaks("P18b")
