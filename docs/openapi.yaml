@@ -1544,7 +1544,7 @@ components:
         state: {type: string, enum: [current, cut, stale, unreachable]}
         mark_index: {type: integer}
         confirmation_age_ms: {type: integer, description: Absent if the region is unreachable or was never confirmed.}
-        ceiling_left_ms: {type: integer}
+        ceiling_left_ms: {type: integer, description: "For an unreachable region, an estimate from when the directory last heard from it."}
         processes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         local_locks: {type: integer, description: "How many stand in the region, if any."}
         growth: {$ref: "#/components/schemas/GrowthReply", description: Present while devices are moving to added shards.}

@@ -235,7 +235,13 @@ public enum Feature {
   RECORDS_LANE(7),
 
   /** A token's mark ends a shell on another port only if that token can have taken it unseen. */
-  PORTS_BY_TOKEN(7);
+  PORTS_BY_TOKEN(7),
+
+  /** A stop record reaches the shell that a box's former record lists. */
+  STOPS_FOR_FORMER_RECORDS(7),
+
+  /** Directory members say when each region last asked them for a confirmation. */
+  LAST_ROUNDS(7);
 
   private final int level;
 

@@ -96,6 +96,8 @@ final class StatusCommand implements Callable<Integer> {
             .append(region.markIndex())
             .append(", ")
             .append(confirmation(region));
+      } else if (region.ceilingLeftMs() != null) {
+        text.append(", about ").append(time(region.ceilingLeftMs())).append(" to the ceiling");
       }
       if (region.localLocks() != null) {
         text.append(", local locks: ").append(region.localLocks());

@@ -63,6 +63,7 @@ public record ClusterReply(
    *
    * @param state "current", "cut", "stale" or "unreachable"
    * @param confirmationAgeMs also absent if the region was never confirmed
+   * @param ceilingLeftMs for an unreachable region, by when the directory last heard from it
    * @param localLocks how many stand there, if any
    * @param growth present while devices are moving to added shards
    * @param drain present unless the region is home to all of its devices

@@ -149,6 +149,11 @@ public final class DirectoryClient {
         .thenApply(fetched -> (Page.Outlined) fetched.page());
   }
 
+  public CompletableFuture<LastRounds> roundsAt(String member) {
+    var request = new DirectoryRequest.ListRounds();
+    return group.ask(member, request, LastRounds.class, Lane.LIVE, ANSWER_TIMEOUT_MS);
+  }
+
   /** How far this region's witness had come when it last asked the member. */
   public CompletableFuture<Uptake> uptakeAt(String member) {
     var request = new DirectoryRequest.FindUptake();

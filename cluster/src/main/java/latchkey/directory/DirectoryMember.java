@@ -180,6 +180,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
           DirectoryRequest.Enlist _,
           DirectoryRequest.FindUptake _,
           DirectoryRequest.ListCodeLocks _,
+          DirectoryRequest.ListRounds _,
           DirectoryRequest.ListServers _,
           DirectoryRequest.Propose _,
           DirectoryRequest.Raise _,
@@ -220,6 +221,7 @@ public final class DirectoryMember implements GroupService.Handler<DirectoryRequ
               .map(CompletableFuture::completedFuture)
               .orElseGet(() -> failedFuture(new Refused(Refusal.NO_STORE)));
       case DirectoryRequest.NoteShard note -> completedFuture(noteShard(note));
+      case DirectoryRequest.ListRounds() -> completedFuture(silentRegions.lastRounds());
       case DirectoryRequest.AskAPeer() ->
           firstPeerToApply(0, 0, Refusal.NO_MAJORITY).thenCompose(this::onceAppliedHere);
       case DirectoryRequest.CheckMajority() ->

@@ -157,4 +157,8 @@ sealed interface DirectoryRequest {
   /** Gives the last {@link Uptake} of the caller's region, or refuses if the member has none. */
   @Since(6)
   record FindUptake() implements DirectoryRequest {}
+
+  /** Gives the member's {@link LastRounds}. */
+  @Since(7)
+  record ListRounds() implements DirectoryRequest {}
 }

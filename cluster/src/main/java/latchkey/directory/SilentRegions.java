@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import latchkey.consensus.Surroundings;
 import latchkey.feed.Chain;
@@ -53,6 +54,7 @@ public final class SilentRegions {
   private final Notices notices;
   private final Post post;
   private final Map<String, Addressee> addressees = new HashMap<>();
+  private final Map<String, Long> heardAtMs = new TreeMap<>();
 
   /**
    * A call that times out ends its connection, and a process that stands still takes no new one.
@@ -73,6 +75,7 @@ public final class SilentRegions {
   }
 
   void heard(Identity leader, Uptake uptake) {
+    heardAtMs.put(leader.region(), loop.monotonicMs());
     for (String member : layout.members(layout.witnessOf(leader.region()))) {
       Addressee addressee = addressees.computeIfAbsent(member, it -> new Addressee(it, uptake));
       addressee.heard(uptake);
@@ -80,6 +83,14 @@ public final class SilentRegions {
         addressee.sendAnOutline();
       }
     }
+  }
+
+  LastRounds lastRounds() {
+    long nowMs = loop.monotonicMs();
+    return new LastRounds(
+        heardAtMs.entrySet().stream()
+            .map(it -> new LastRounds.Round(it.getKey(), nowMs - it.getValue()))
+            .toList());
   }
 
   /** What the region's witness said in the last round that came here. */

@@ -16,7 +16,6 @@ import latchkey.lab.Lab;
 import latchkey.lab.LabOptions;
 import latchkey.lab.demo.TestFleet;
 import latchkey.model.credentials.Totp;
-import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -299,16 +298,16 @@ class UserCommandsIT {
     run(0, "status");
   }
 
-  @KnownIssue
   @Test
   void theReleaseOfOneLockSaysThatAnotherRemains() throws Exception {
     long first = run(0, "lock --lab LAB --json job-18").json().get("index").asLong();
-    run(0, "lock --lab LAB --json job-18");
+    long second = run(0, "lock --lab LAB --json job-18").json().get("index").asLong();
 
     Result released = run(0, "unlock --lab LAB --lock " + first + " job-18");
 
-    run(0, "unlock --lab LAB job-18");
+    Result last = run(0, "unlock --lab LAB --lock " + second + " job-18");
     assertThat(released.out() + released.err()).contains("still locked");
+    assertThat(last.out() + last.err()).doesNotContain("still locked");
   }
 
   @Test

@@ -4,9 +4,12 @@ import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Outcome.SAVED;
 import static latchkey.simulation.world.Population.BACKUP;
+import static latchkey.simulation.world.Population.DEPLOY;
+import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import latchkey.model.Prefix;
 import latchkey.model.estate.Device;
 import latchkey.model.estate.Edit;
@@ -16,8 +19,9 @@ import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 import latchkey.store.logins.LoginQuery;
-import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A mark on a device hits its shells, whichever record their box has by then (P6). */
 class FormerRecordsTest {
@@ -65,9 +69,34 @@ class FormerRecordsTest {
     assertThat(stolen.run(COMMAND)).as("marked again after a close").isNotEqualTo(PERMITTED);
   }
 
-  @KnownIssue
+  @ParameterizedTest
+  @CsvSource({"junos,false", "ios,false", "nxos,false", "linux,false", "junos,true", "ios,true"})
+  void aStopThatComesAfterARenameOrAMoveTakesItsShellOffTheList(String label, boolean moves) {
+    var world = World.threeRegions(1);
+    var west = world.region(WEST);
+    Platform platform =
+        Platform.FIRST_SIX.stream().filter(it -> it.label().equals(label)).findAny().orElseThrow();
+    Device first = Population.device("first", Prefix.parse("10.9.0.1"), WEST, platform);
+    Device second =
+        Population.device(
+            moves ? "first" : "second", first.prefix(), moves ? EAST : WEST, platform);
+    west.apply(new Edit.PutDevice(first));
+    Shell shell = west.logIn(west.signIn(BACKUP), first);
+    west.logIn(west.signIn(DEPLOY), first);
+    west.apply(new Edit.RemoveDevice("first"), new Edit.PutDevice(second));
+    world.runFor(ofSeconds(5));
+    assertThat(listed(world, BACKUP)).hasSize(1);
+
+    shell.stop();
+    world.runFor(ofSeconds(5));
+
+    assertThat(listed(world, BACKUP)).isEmpty();
+    assertThat(listed(world, DEPLOY)).hasSize(1);
+  }
+
+  /** A Junos stop names no session, so it may have been that of a later shell. */
   @Test
-  void aStopThatComesAfterARenameTakesItsShellOffTheList() {
+  void butARevocationListsAJunosShellAgain() {
     var world = World.threeRegions(1);
     var west = world.region(WEST);
     Device first = Population.device("first", Prefix.parse("10.9.0.1"), WEST, Platform.JUNOS);
@@ -76,15 +105,21 @@ class FormerRecordsTest {
     Shell shell = west.logIn(west.signIn(BACKUP), first);
     west.apply(new Edit.RemoveDevice("first"), new Edit.PutDevice(second));
     world.runFor(ofSeconds(5));
-
     shell.stop();
     world.runFor(ofSeconds(5));
 
+    assertThat(west.revoke(BACKUP)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    assertThat(listed(world, BACKUP)).hasSize(1);
+  }
+
+  private static List<?> listed(World world, String user) {
     String admin = Population.adminSignIn().credential(Population.KEYRING);
-    var query = new LoginQuery(BACKUP, "", false);
-    var page = west.server().broker().roster().list(admin, query, 0, "", 99, "desk");
+    var query = new LoginQuery(user, "", false);
+    var page = world.region(WEST).server().broker().roster().list(admin, query, 0, "", 99, "desk");
     world.runUntil(page::isDone);
-    assertThat(page.join().parts()).flatMap(it -> it.page().logins()).isEmpty();
+    return page.join().parts().stream().flatMap(it -> it.page().logins().stream()).toList();
   }
 
   private static Device record(String name, String address) {

@@ -230,6 +230,28 @@ public final class LoginBook {
         && !(mayBeAnothers && after.rows().stream().anyMatch(row -> row.isNamed() && row.listed()));
   }
 
+  /**
+   * The record came under a later record of the line's box. It ends only a session that it names.
+   * If it names none it may be a later shell's, so a mark lists again whatever it takes off.
+   */
+  void accountForAFormerRecord(SessionRecord record, long nowMs) {
+    // With its record gone, only the entry says that its shells may name any address.
+    LineLog advised = table.get(LineLog.class, record.line().from(""));
+    LineLog log =
+        logOf(advised != null && advised.advised() ? advised.line() : record.line(), judge(nowMs));
+    boolean named = record.line().hasTaskIds();
+    if (record.kind() == SessionRecord.Kind.STOP
+        && (named ? log.sessions().started().contains(record.task()) : log.open() > 0)) {
+      LineLog after = Accounting.after(log, record.heardBy(nowMs), stranger(record.line()));
+      if (named) {
+        keep(after, nowMs);
+      } else if (after.rows().size() == log.rows().size()
+          && log.rows().stream().noneMatch(row -> judge(nowMs).mayBeHit(log, row))) {
+        keep(after.settingAsideWhatStoppedSince(log), nowMs);
+      }
+    }
+  }
+
   /** Whether it names no session, and so may be that of a shell which another shard lists. */
   private boolean isAnybodysStop(SessionRecord record) {
     return record.kind() == SessionRecord.Kind.STOP

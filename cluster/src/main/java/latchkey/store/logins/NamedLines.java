@@ -369,10 +369,21 @@ public class NamedLines implements Lines, Lines.Freight {
   }
 
   private Accounted accountCopies(List<SessionRecord> records, long nowMs) {
-    records.stream()
-        .filter(it -> book.table().get(LineLog.class, it.line()) != null)
-        .forEach(it -> book.account(it, nowMs));
+    for (SessionRecord record : records) {
+      if (isForAFormerRecord(record.line())) {
+        book.accountForAFormerRecord(record, nowMs);
+      } else if (book.table().get(LineLog.class, record.line()) != null) {
+        book.account(record, nowMs);
+      }
+    }
     return new Accounted(new long[0], new long[0]);
+  }
+
+  /** Any other copy is for a stand-in. */
+  private boolean isForAFormerRecord(Line line) {
+    return Feature.STOPS_FOR_FORMER_RECORDS.isOnAt(mirror.level())
+        && (!line.mayBeKeptAnywhere()
+            || mirror.view().estate().devices().get(line.device()) == null);
   }
 
   private Accounted account(List<SessionRecord> records, long nowMs) {

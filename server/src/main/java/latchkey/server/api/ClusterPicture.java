@@ -82,8 +82,13 @@ record ClusterPicture(
     DrainReply drain = away.hasFinished() && away.to().equals(name) ? null : away;
     RegionReport report = survey.regions().get(name);
     if (report == null) {
+      Long silentForMs = survey.silentForMs().get(name);
+      Long leftMs =
+          silentForMs == null
+              ? null
+              : Math.max(0, settings.stalenessCeiling().toMillis() - silentForMs);
       return new ClusterReply.Region(
-          name, UNREACHABLE, null, null, null, nodes, null, growth, drain);
+          name, UNREACHABLE, null, null, leftMs, nodes, null, growth, drain);
     }
     report.servers().forEach(server -> nodes.add(server(server, name)));
     long ceilingMs =

@@ -1,11 +1,15 @@
 package latchkey.server.api;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -15,10 +19,12 @@ import latchkey.api.LocalLocksReply;
 import latchkey.api.MarksRequest;
 import latchkey.api.Outcome;
 import latchkey.directory.LocalLockRules;
+import latchkey.feed.Knowledge;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.marks.LocalLock;
 import latchkey.model.marks.Mark;
+import latchkey.model.marks.Marks;
 import latchkey.model.marks.Subject;
 import latchkey.model.marks.Target;
 import latchkey.server.Broker;
@@ -71,12 +77,45 @@ record MarkCalls(Broker broker, Executor worker) {
             : "There is no answer from %s, so any local lock there still stands."
                 .formatted(String.join(" and ", silent));
     String detail =
-        Stream.of(ofLocks, ofNames)
+        Stream.of(ofLocks, stillLocked(asked), ofNames)
             .flatMap(Stream::ofNullable)
             .reduce((a, b) -> a + " " + b)
             .orElse(null);
     return new ChangeReply(
         Outcome.SAVED, marked.saved().index(), null, detail, null, idsOf(marked.members()));
+  }
+
+  /** The release of one lock leaves any other on its subject. This view may still have that one. */
+  private @Nullable String stillLocked(List<Marking.Asked> asked) {
+    List<Marking.Asked> released = asked.stream().filter(it -> it.lock() != 0).toList();
+    if (released.isEmpty()) {
+      return null;
+    }
+    Knowledge known = broker.knowledge();
+    Marks marks = known.enforcedMarks();
+    var locked = new TreeSet<String>();
+    Set<String> gone =
+        released.stream().map(it -> it.target().id() + ' ' + it.lock()).collect(toSet());
+    for (Marking.Asked each : released) {
+      if (each.target() instanceof Target.One(Subject subject)) {
+        Stream<Long> saved =
+            Optional.ofNullable(marks.standings().get(subject.id())).stream()
+                .flatMap(Marks.Standing::locks)
+                .map(Marks.Lock::index);
+        Stream<Long> local =
+            known.localLocks().all().stream()
+                .filter(it -> it.subject().equals(subject) && !marks.settles(it))
+                .map(LocalLock::number);
+        if (Stream.concat(saved, local)
+            .anyMatch(it -> !gone.contains(each.target().id() + ' ' + it))) {
+          locked.add(subject.id());
+        }
+      }
+    }
+    return locked.isEmpty()
+        ? null
+        : "%s %s still locked by another lock."
+            .formatted(String.join(", ", locked), locked.size() == 1 ? "is" : "are");
   }
 
   CompletableFuture<ChangeReply> lockHere(Call call) {

@@ -7,11 +7,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import latchkey.feed.View;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Standing;
 import latchkey.model.estate.Device;
+import latchkey.model.estate.Lineage;
+import latchkey.model.estate.Lineages;
+import latchkey.model.estate.Place;
 import latchkey.model.layout.Layout;
+import latchkey.model.platforms.Line;
 import latchkey.server.Core;
 import latchkey.server.decide.Asker;
 import latchkey.server.decide.LineCache;
@@ -21,15 +26,24 @@ import latchkey.store.StoreCommand;
 import latchkey.store.logins.Accounted;
 import latchkey.store.logins.SessionRecord;
 import latchkey.store.logins.SessionRecord.Kind;
+import latchkey.wire.Feature;
 
 /**
  * Tells shards of the starts and stops of sessions, in batches, after the devices have had their
  * replies. Only listings, disconnects and clean-up depend on them. Any thread may add one.
  */
 final class SessionReports {
-  private record Report(Kind kind, Asker asker, String task, long id, long cameAtMs) {}
+  /** {@code line} is the asker's, but in a copy for a former record. */
+  private record Report(Kind kind, Asker asker, Line line, String task, long id, long cameAtMs) {
+    Report(Kind kind, Asker asker, String task, long id, long cameAtMs) {
+      this(kind, asker, asker.line(), task, id, cameAtMs);
+    }
+  }
 
-  /** {@code copies} are for a region that may stand in on a line whose name does not say so. */
+  /**
+   * {@code copies} are for a region that may stand in on a line whose name does not say so, or for
+   * a former record's home.
+   */
   private record Route(Layout.Shard shard, boolean copies) {}
 
   /**
@@ -124,6 +138,44 @@ final class SessionReports {
         && holder.region() != layout.indexOf(core.around.self().region())) {
       copyToStandIns(report, holder);
     }
+    if (asker.line().hasTaskIds()) {
+      copyToFormerRecords(report);
+    }
+  }
+
+  /** For about a day after a rename or a move, a stop may be that of a shell from before it. */
+  private void copyToFormerRecords(Report report) {
+    View view = core.view();
+    Device device = report.asker().device();
+    Lineages lineages = view.estate().lineages();
+    Lineage lineage = report.kind() == Kind.STOP ? lineages.of(device.name()) : null;
+    if (lineage == null || !Feature.STOPS_FOR_FORMER_RECORDS.isOnAt(view.level())) {
+      return;
+    }
+    Layout layout = core.around.layout();
+    for (Place former : lineages.placesLeftSince(lineage, view.marks().horizon()).toList()) {
+      Layout.Shard home = layout.homeOf(former);
+      // A line that any region may keep has gone to the others already, under the present name.
+      boolean moved =
+          former.name().equals(device.name())
+              && !home.equals(layout.homeOf(device))
+              && !report.line().mayBeKeptAnywhere();
+      if (moved || view.estate().devices().get(former.name()) == null) {
+        report
+            .line()
+            .movedTo(former, Place.of(device))
+            .map(
+                it ->
+                    new Report(
+                        report.kind(),
+                        report.asker(),
+                        it,
+                        report.task(),
+                        report.id(),
+                        report.cameAtMs()))
+            .ifPresent(it -> copyTo(home, it));
+      }
+    }
   }
 
   private void copyToStandIns(Report report, Layout.Shard holder) {
@@ -131,10 +183,11 @@ final class SessionReports {
         .mapToObj(region -> core.around.layout().homeIn(region, report.asker().device().name()))
         .distinct()
         .filter(shard -> !shard.equals(holder))
-        .forEach(
-            shard ->
-                append(
-                    outboxes.computeIfAbsent(new Route(shard, true), Outbox::new).waiting, report));
+        .forEach(shard -> copyTo(shard, report));
+  }
+
+  private void copyTo(Layout.Shard shard, Report report) {
+    append(outboxes.computeIfAbsent(new Route(shard, true), Outbox::new).waiting, report);
   }
 
   private static void append(Deque<Report> queue, Report report) {
@@ -145,7 +198,7 @@ final class SessionReports {
   }
 
   private SessionRecord recordOf(Report report) {
-    var line = report.asker().line();
+    Line line = report.line();
     return new SessionRecord(
         report.kind(),
         line,
@@ -206,7 +259,11 @@ final class SessionReports {
         }
       }
       for (long place : accounted.unexplained()) {
-        copyToStandIns(batch.get((int) place), route.shard());
+        Report report = batch.get((int) place);
+        copyToStandIns(report, route.shard());
+        if (!report.line().hasTaskIds()) {
+          copyToFormerRecords(report);
+        }
       }
       for (long place : accounted.misplaced()) {
         Report report = batch.get((int) place);

@@ -1,5 +1,7 @@
 package latchkey.server.api;
 
+import static java.time.Duration.ofSeconds;
+import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -53,6 +55,25 @@ class NeverConfirmedTest {
         .isEqualTo(SETTINGS.stalenessCeiling().toMillis() - 1000);
   }
 
+  @Test
+  void anotherRegionTellsItForOneThatIsCutOff() {
+    var world = World.threeRegions(1);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(30));
+
+    var survey = world.region(EAST).server().broker().survey();
+    world.runUntil(survey::isDone);
+    ClusterReply.Region west =
+        new ClusterPicture(world.layout(), SETTINGS, Level.NEWEST, survey.join(), Map.of(), 0)
+            .seenFrom("east-server-0", "east", Health.Room.OK)
+            .regions()
+            .get(WEST.number());
+
+    assertThat(west.state()).isEqualTo("unreachable");
+    assertThat(SETTINGS.stalenessCeiling().toMillis() - west.ceilingLeftMs())
+        .isBetween(30_000L, 31_000L);
+  }
+
   private static ClusterReply.Region seenWithAge(long ageMs) {
     return seenWith(ageMs, 0);
   }
@@ -69,6 +90,7 @@ class NeverConfirmedTest {
             Map.of(),
             Map.of(),
             Map.of("west", new RegionReport(Standing.STALE, 0, ageMs, List.of(), 0, ceilingMs, 0)),
+            Map.of(),
             false);
     return new ClusterPicture(layout, SETTINGS, Level.NEWEST, survey, Map.of(), 0)
         .seenFrom("east-server-0", "east", Health.Room.OK)
