@@ -241,7 +241,10 @@ public enum Feature {
   STOPS_FOR_FORMER_RECORDS(7),
 
   /** Directory members say when each region last asked them for a confirmation. */
-  LAST_ROUNDS(7);
+  LAST_ROUNDS(7),
+
+  /** A late witness's outline also denies restored devices and grants that it has yet to see. */
+  UNSEEN_RECORDS(7);
 
   private final int level;
 

@@ -50,6 +50,7 @@ import latchkey.wire.Since;
  * @param exact present if the witness has {@link Feature#EXACT_LATE_DENIALS}. Its hashes of locks
  *     then cover their indexes, and its prints of devices their upstreams
  * @param vetoes the witness's, where their grants are not as they were restored
+ * @param unseen present if the witness has only notices or outlines
  */
 record LateDenials(
     long index,
@@ -64,7 +65,8 @@ record LateDenials(
     @Since(4) List<Account> admins,
     @Since(5) Optional<long[]> locked,
     @Since(6) Optional<Exact> exact,
-    @Since(7) List<LostVeto> vetoes) {
+    @Since(7) List<LostVeto> vetoes,
+    @Since(7) Optional<Unseen> unseen) {
 
   /**
    * @param locks those among the marks, with their indexes
@@ -144,7 +146,8 @@ record LateDenials(
               List.of(),
               Optional.empty(),
               exact.map(_ -> new Exact(List.of(), List.of(), List.of())),
-              List.of()));
+              List.of(),
+              Optional.empty()));
     }
     pieces.add(
         new LateDenials(
@@ -160,7 +163,8 @@ record LateDenials(
             admins,
             locked,
             exact,
-            vetoes));
+            vetoes,
+            unseen));
     return pieces;
   }
 
@@ -178,7 +182,8 @@ record LateDenials(
         otherAdmins,
         locked,
         exact,
-        vetoes);
+        vetoes,
+        unseen);
   }
 
   boolean hasAMarkOn(Subject subject) {
@@ -342,9 +347,11 @@ record LateDenials(
 
   /** One that only vetoes stays, since its removal would give. */
   private List<String> doubtedGrantsIn(Estate estate) {
-    return grants.stream()
-        .filter(late -> !late.equals(Known.grant(late.name(), estate)))
-        .map(Known::name)
+    Stream<String> differing =
+        grants.stream()
+            .filter(late -> !late.equals(Known.grant(late.name(), estate)))
+            .map(Known::name);
+    return Stream.concat(differing, unseen.stream().flatMap(it -> it.grantsIn(estate)))
         .filter(it -> !estate.policy().onlyTakes(it))
         .distinct()
         .toList();
@@ -363,7 +370,12 @@ record LateDenials(
   private Stream<Subject> differing(View view, DevicePrints now) {
     return Stream.concat(
             differingAccounts(view),
-            Stream.concat(devices.stream(), changedDevices(now)).map(Subject::device))
+            Stream.of(
+                    devices.stream(),
+                    changedDevices(now),
+                    unseen.stream().flatMap(it -> it.devicesIn(view.estate())))
+                .flatMap(it -> it)
+                .map(Subject::device))
         .filter(subject -> view.estate().mayHave(subject));
   }
 

@@ -99,7 +99,13 @@ public record NoticedDenials(Knowledge late) {
         List.of(),
         Optional.empty(),
         isExact() ? Optional.of(exactly(notices, outdated, after, since)) : Optional.empty(),
-        restore.vetoesLacking(late.estate(), touched::hasGrant));
+        restore.vetoesLacking(late.estate(), touched::hasGrant),
+        Optional.of(
+                new Unseen(
+                    late.outlook().groupsInDoubt(after).toList(),
+                    late.outlook().regionsInDoubt(after).toList(),
+                    touched.roles()))
+            .filter(_ -> Feature.UNSEEN_RECORDS.isOnAt(late.view().level())));
   }
 
   private boolean isExact() {

@@ -273,7 +273,8 @@ public record Restore(
             ? Optional.of(
                 LateDenials.Exact.of(marks, since, retiredAfter(since, late.retirements()), estate))
             : Optional.empty(),
-        vetoesLacking(estate, _ -> true));
+        vetoesLacking(estate, _ -> true),
+        Optional.empty());
   }
 
   /** Those of another view's grants, with such names, that were not restored as it has them. */

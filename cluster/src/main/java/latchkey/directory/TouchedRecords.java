@@ -10,6 +10,7 @@ import latchkey.model.estate.Device;
 import latchkey.model.estate.Edit;
 import latchkey.model.estate.Estate;
 import latchkey.model.policy.Grant;
+import latchkey.model.policy.Role;
 
 /** The records that some notices edit, themselves or by their roles, platforms and upstreams. */
 final class TouchedRecords {
@@ -59,6 +60,13 @@ final class TouchedRecords {
         || (device != null
             && (platforms.contains(device.platform().label())
                 || upstreams.contains(device.upstream())));
+  }
+
+  /** As the notices leave them. */
+  List<Role> roles() {
+    return after.policy().roles().values().stream()
+        .filter(it -> roles.contains(it.name()))
+        .toList();
   }
 
   Stream<String> regrouped() {

@@ -649,7 +649,6 @@ class LateAdminsTest {
   }
 
   /** A doubt names a group, and the witness does not know that these devices were ever in it. */
-  @KnownIssue
   @Test
   void soDoesAnOutlineForDevicesThatTheViewLacks() {
     List<Device> added =
@@ -666,7 +665,6 @@ class LateAdminsTest {
   }
 
   /** An outline leaves so many new grants out, and with them which role they have. */
-  @KnownIssue
   @Test
   void andForNewGrantsWhoseRoleIsPutBack() {
     var wider = new Role("night", 15, List.of(new Role.Rule(true, ".*")));

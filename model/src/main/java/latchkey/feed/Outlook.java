@@ -158,6 +158,17 @@ public final class Outlook {
         namesInDoubt(Doubt.Kind.ENROLMENT, index), namesInDoubt(Doubt.Kind.VETOED, index));
   }
 
+  /**
+   * The groups that such changes have taken devices out of, where an outline does not say which.
+   */
+  public Stream<String> groupsInDoubt(long index) {
+    return namesInDoubt(Doubt.Kind.GROUP, index).distinct();
+  }
+
+  public Stream<String> regionsInDoubt(long index) {
+    return namesInDoubt(Doubt.Kind.REGION, index).distinct();
+  }
+
   private Stream<String> namesInDoubt(Doubt.Kind kind, long index) {
     return outlinesAfter(index)
         .flatMap(it -> it.outline().doubts().stream())
@@ -165,18 +176,18 @@ public final class Outlook {
         .map(Doubt::name);
   }
 
-  /** The view's devices that changes after this index have put in doubt. */
+  /**
+   * The devices that changes after this index have put in doubt, by name or as the view has them.
+   */
   public Stream<String> devicesInDoubt(long index, View view) {
     Doubts all = doubts;
     if (all == null || !all.areAnyOnDevices()) {
       return Stream.empty();
     }
     Estate estate = estateOver(view);
-    return estate
-        .devices()
-        .values()
-        .map(Device::name)
-        .filter(it -> all.hitDevice(it, estate, index));
+    return Stream.concat(
+        estate.devices().values().map(Device::name).filter(it -> all.hitDevice(it, estate, index)),
+        namesInDoubt(Doubt.Kind.DEVICE, index).filter(it -> estate.devices().get(it) == null));
   }
 
   /** Only those that came ahead. A credential is dead if these or the view's say so. */
