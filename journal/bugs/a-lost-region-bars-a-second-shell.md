@@ -23,9 +23,41 @@ We first suspected the new flat tables of lines, and then the undrain. It is nei
 2. One sign-in opens shells on `tty1` and `tty2` of `ROUTER`.
 3. Revoke the first, wait 2 s, and run a command in the second.
 
-The new home doubts every port of a lost region, since that region may still be taking logins. By our reading of `Judge.isInDoubt`, a mark on any of the user's tokens for the device then bars the port.
+We then blamed `Judge.isInDoubt`, and that was wrong too. A login from after the split is not in doubt at its shard. The cause is in `NameRules`: while a region may have two homes, a port of its own counts as a shared line, and any mark on a token of that user and device ends it.
 
-## What is owed
+The denial is not forced. The revoked token was minted at this very home, so it cannot have taken the port unseen.
 
-The denial is not forced. The revoked token was spent at this very shard, on another port, so it cannot have taken this one unseen.
-A fix changes what members decide, and belongs to level 7. It is not built, and the drill's checker has no excuse for the case, so `DrainIT` will fail now and then until it is.
+## The fix
+
+| Option | Why not |
+|---|---|
+| The shard looks up where the revoked token was spent | Marks are fingerprints, which give only the newest index for a user and device. An earlier mark on an unknown token would be hidden. And the revoked login's row goes when its port is used again |
+| Offer each token a name of its own | It changes everybody's login name for a day, and does nothing for programs that use the plain one |
+| **The token's serial says which home minted it** | Chosen. The verdict stays a function of the view, so marks that come ahead need nothing more |
+
+From level 7 a drain counts its region's splits, and six bits of a serial hold that count. A mark on a token with any other count is noted as a *stray*, and only strays end a login on another port.
+We first thought of a hash of the split's index, which needs no stored field. Two splits could then share a stamp by chance, and more bits would have made audit deposits collide.
+
+A token of release 0.6.0 has random bits there, and one in 64 passes for a new one. That matters only if the region is called lost within a token's lifetime of the upgrade.
+
+## The same kind, beside RADIUS
+
+The [outside check](../c-outside-check-of-0.7.0.md) had `barred` denials on IOS that nobody had traced. The records of its five rounds hold one such shell, with four denied commands, which the checker counts under two rules.
+
+| Seconds | |
+|--:|---|
+| 7.8 | A job logs in to an IOS router |
+| 15.9 | Another of its tokens for that router is revoked. The shell goes on |
+| 20.6 | It logs in to the router over RADIUS, which puts the first port in doubt |
+| 26.5 | Its token for a **different** router is revoked, and the shell is barred |
+
+That token cannot have taken the port. A port in doubt now heeds only marks that may hit its own box, and only from after the doubt began. Our first version left out that second condition, and this very history would still have been denied.
+
+## What is still denied, and must be
+
+In a lost region, a mark on another sign-in of the same user, or on a token from before the loss, still ends the shell. The lost home may have let that credential onto the port, and the command looks the same.
+The drill's checker has no excuse for that, and we added none. Its load can meet it only if one job has a shell on a lost region's IOS router while such a mark comes.
+
+## Tests
+
+`DrainTest.aTokenFromAfterALossEndsNoShellOnAnotherPort` and `LoginRightsTest.aPortInDoubtOutlastsAMarkOnATokenForAnotherDevice` both fail with the earlier jar. `DrainTest.aShellThatTookItsPortInALostRegionIsDeniedUnderTheHostsLogin` guards the other side.
