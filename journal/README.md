@@ -30,11 +30,13 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [Feature levels](feature-levels.md)
 - [Splitting the build into modules](modules.md)
 - [A manual arranged by reader](a-manual-by-reader.md)
+- [Details that left the manual](details-that-left-the-manual.md)
 - [Releasing 0.5.0](releasing-0.5.0.md)
 
 ## Logins and revocation
 
 - [Retiring login names](retiring-login-names.md)
+- [Keeping removed names as bytes](removed-names-as-bytes.md)
 - [A shard that counts no shells](a-shard-that-counts-no-shells.md)
 - [Caching lines](line-cache.md)
 - [One-time codes that work once](code-replay.md)
