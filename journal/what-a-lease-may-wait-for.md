@@ -27,7 +27,7 @@ The upgrade's own denials were not replayed, so that they had this cause remains
 ### That was not the whole cause: the compiler's priority
 
 The script then **failed in the full suite**, with 2 of 138 good commands denied and an answer after 3.7 s. Eight copies side by side failed six times, nearly always with "The server is busy" after a stall of 2 to 5 s.
-It is unchanged, but is out of the suite until the fault is fixed, since it fails only now and then.
+It is unchanged, and is back in the suite.
 
 To find the thread, a copy of the script reset some of the server's nice values from outside, every 0.3 s. Eight labs ran at once at eef36366, on four CPUs each. We did not record what the host withheld.
 
@@ -41,7 +41,23 @@ To find the thread, a copy of the script reset some of the server's nice values 
 | C2 alone, to 5 | 0.09, 0.08, 0.19, 0.16 | None |
 
 So the cause is `Priority.lowerOptimizingCompiler`, which puts C2 at nice 19. Our guess had been a lowered Java thread that is late for a safepoint, but no safepoint took over 0.6 s. Presumably C2 holds a lock of the JVM's that a request needs, and we have not seen which.
-The likely fix is nice 10. It is not made yet: its cost to a cold server at the peak must be measured. The stalls of an import and of a restart storm should be tried with it too.
+
+### Every thread that we lower
+
+Linux gives a thread that has run for a tick its next turn after that tick times the others' weight over its own. Beside five busy threads that is 1.4 s at nice 19, 0.2 s at 10 and 0.06 s at 5. Whatever the thread holds is held for so long, and any Java thread can hold up a safepoint.
+So we listed the nice value of every thread in a live lab, and read what each lowered one shares. The list had two surprises.
+
+| Thread | Was | Who can wait for it | Is |
+|---|--:|---|--:|
+| The optimizing compiler | 19 | Any thread, by the JVM's locks | 5 |
+| A crowded server's compiler | 10 | The same | 5 |
+| **Audit scans and packing** | 19, since a lowered thread started them and the steps added up | Safepoints | 10 |
+| **The audit log's writers** | 10, in 19 threads of that lab. Nobody meant it: the lowered tidier gave them their first task, and a thread inherits its starter's value | Every accounting record | 0 |
+| Policy warm-up | 10 | Nobody: it compiles outside the lock that commands take | 10 |
+| Snapshots, exports, searches, listings, password hashes | 10 | Only their own requests, and safepoints | 10 |
+| A crowded server's handshakes | 10 | A lease, after a lost connection. The server's commands then wait too, and leave it the CPU | 10 |
+
+With the compiler at 5 the script passed three times of three, and its slowest answers took 0.19, 0.10 and 0.28 s. [An earlier run at nice 3](what-is-full-at-the-peak.md) had shown no cost to a cold server at the peak, and we did not repeat it.
 
 ## The witness's loop
 
@@ -107,8 +123,19 @@ The planted bug "a lease of three seconds" had never made one. It changed a cons
 The sum after a heal leaves a witness 2 s to hear from the directory again. On a starved machine that took over 5 s, and revoked shells were permitted until 12 s. See [the outside check](c-outside-check-of-0.7.0.md).
 A round counts as a miss if the leader's own peers echo in time. That proves that its loop runs, but says nothing of handshakes, here or at the far end.
 
-| Not built | Why |
+That cut had lasted 64 s. A silent connection is kept for 60 s, and the lab's relay revives it at the heal, so **no shorter cut in a lab needs a handshake at all**. On a real network TCP backs off, and every cut of a few seconds does.
+
+| Option | Judgement |
 |---|---|
 | Members dial ever more seldom while their attempts connect and get no answer | Behind a proxy that accepts and then drops, the heal would be noticed up to 8 s late |
-| Renew no long lease once any byte has come from afar | It needs a new signal through the link and its simulation, and a bound for links that pass only a few bytes |
-| In a cut, dial only the two far directory members | It leaves a ninth of the handshakes, and is the one to build first |
+| Keep a silent connection for longer | It would mend only the lab |
+| **Dial a silent directory member on one lane, not three** | Built. A witness's three members then hold 12 dials in a cut, not 24. It makes the fault rarer, and enforces nothing |
+| Stop dialling the other regions' witnesses too | They are how marks cross a partial cut |
+| Give one last long lease from the first byte of a handshake | A link that passes only the start of each handshake, as with a wrong MTU, would stop a cut region for good |
+| **Give short leases while a handshake is being answered, and date the heal from its first byte** | Built. Such a link then costs only the reserve for an election |
+
+P6 now needs one byte from a directory member within 2 s of the heal, and any answer to a round within 8 s. Before, it needed that answer within 2 s.
+A region that takes longer than 8 s to finish a handshake still serves, since nothing tells it from one whose link passes no more than that.
+
+`HealsTest` has a heal with 6.5 s of handshakes and then a slow link, in which the old rules permit a revoked shell at 10 s. It catches a planted bug in each half of the rule.
+**Its first version caught neither**: with nothing else to fetch, the mark itself arrived in time. The fault needs a slow catch-up as well, which the 20,000 marks of the outside check had supplied.
