@@ -26,17 +26,22 @@ class Api:
         self.local = threading.local()
 
     def post(self, path, body, credential=None):
+        return json.loads(self.fetch(path, body, credential))
+
+    def fetch(self, path, body=None, credential=None):
+        """A GET if there is no body."""
         if not hasattr(self.local, "connection"):
             self.local.connection = http.client.HTTPSConnection(self.address, context=self.tls)
         headers = {"Content-Type": "application/json"}
         if credential:
             headers["Authorization"] = f"Bearer {credential}"
-        self.local.connection.request("POST", path, json.dumps(body).encode(), headers)
+        method, data = ("GET", None) if body is None else ("POST", json.dumps(body).encode())
+        self.local.connection.request(method, path, data, headers)
         reply = self.local.connection.getresponse()
         text = reply.read()
         if reply.status != 200:
             raise RuntimeError(f"{path} answered {reply.status}: {text.decode()}")
-        return json.loads(text)
+        return text
 
     def sign_in(self, key):
         return self.post("/v1/sign-ins", {"key": key})["credential"]
