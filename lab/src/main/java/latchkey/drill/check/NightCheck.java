@@ -124,9 +124,10 @@ final class NightCheck {
   private Duty byItsCut(Step step) {
     Span signedIn = Span.of(night.steps().get(step.signIn()).probe());
     Span when = Span.of(step.probe());
+    var sinceTheSignIn = new Span(/* fromUs= */ signedIn.toUs(), /* toUs= */ when.fromUs());
     // A lease from before the cut may still say "current" just after the sign-in.
     var since = new Span(signedIn.toUs() + Times.TO_DENY, when.fromUs());
-    if (!region.mayBeBehind.contain(new Span(signedIn.toUs(), when.fromUs()))
+    if (!region.mayBeBehind.contain(sinceTheSignIn)
         || statesAt(step.probe()).stream()
             .anyMatch(it -> isCurrent(it) && since.contains(Span.of(it)))) {
       return NOT_ITS_CUT;
