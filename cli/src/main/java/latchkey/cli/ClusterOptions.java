@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import latchkey.client.HttpsTransport;
 import latchkey.config.LabFile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -15,6 +14,10 @@ import picocli.CommandLine.Option;
 
 /** The options that say which cluster a command talks to, and as whom. */
 final class ClusterOptions {
+  static {
+    WarmUp.start();
+  }
+
   @Mixin private final ServerOptions where = new ServerOptions();
 
   @Mixin private final KeyOption key = new KeyOption();
@@ -60,7 +63,7 @@ final class ClusterOptions {
   }
 
   Connection connect(Function<LabFile, String> labKey) throws IOException {
-    HttpsTransport.warmUp();
+
     Optional<LabFile> lab = lab();
     if (lab.isPresent()) {
       List<LabFile.Server> known =

@@ -65,6 +65,7 @@ final class Commands {
     all.put("logout", () -> new LogoutCommand());
     all.put("extend", () -> new ExtendCommand());
     all.put("token", () -> new TokenCommand());
+    all.put("tokens", () -> new TokensCommand());
     all.put("ssh", () -> new SshCommand());
     all.put("scp", () -> new ScpCommand());
     all.put("whoami", () -> new WhoamiCommand());
@@ -120,11 +121,14 @@ final class Commands {
   /** Loads only the command that the arguments name, if any: reflection on all of them is slow. */
   static CommandLine parserFor(String... args) {
     var commands = all();
-    if (args.length > 0 && commands.containsKey(args[0])) {
+    if (args.length > 0 && (commands.containsKey(args[0]) || args[0].equals("--version"))) {
       commands.keySet().removeIf(name -> !name.equals(args[0]));
     }
+    // Making a command starts to load what it connects with, which goes on while the parser loads.
+    var made = new LinkedHashMap<String, Object>();
+    commands.forEach((name, command) -> made.put(name, command.get()));
     var parser = new CommandLine(new Commands());
-    commands.forEach((name, command) -> parser.addSubcommand(name, command.get()));
+    made.forEach(parser::addSubcommand);
     return parser
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)

@@ -69,6 +69,7 @@ final class Connection implements AutoCloseable {
     return key != null ? key : credential();
   }
 
+  /** Several threads may call it at once. */
   TokenReply mint(String device) throws IOException {
     Function<String, TokenReply> mint = credential -> await(client.mint(credential, device));
     return key == null ? mint.apply(credential()) : job(key).mint(mint);
@@ -82,7 +83,7 @@ final class Connection implements AutoCloseable {
         : job(key).signedIn(ask.compose(SignInReply::credential));
   }
 
-  private JobTokens job(String itsKey) {
+  private synchronized JobTokens job(String itsKey) {
     if (job == null) {
       var request = SignInRequest.withKey(itsKey);
       var notes = new JobSignIns(itsKey);

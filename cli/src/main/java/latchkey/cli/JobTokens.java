@@ -29,7 +29,7 @@ final class JobTokens {
   private final Supplier<Optional<SignInReply>> signInForThePlace;
 
   /** This run's own, if none can be kept. */
-  private @Nullable SignInReply unkept;
+  private volatile @Nullable SignInReply unkept;
 
   /** Each supplier trades the key for a new sign-in, the second as {@link UnnotedSignIns} does. */
   JobTokens(
@@ -65,7 +65,7 @@ final class JobTokens {
     }
   }
 
-  private SignInReply otherThan(@Nullable SignInReply refused) {
+  private synchronized SignInReply otherThan(@Nullable SignInReply refused) {
     try {
       return kept.get(refused, signIn);
     } catch (IOException _) {

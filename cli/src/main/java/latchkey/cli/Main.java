@@ -74,7 +74,7 @@ public final class Main {
     }
   }
 
-  private static int run(String... args) {
+  static int run(String... args) {
     Callable<Integer> command = usualForm(args);
     if (command == null) {
       return Commands.parserFor(args).execute(args);

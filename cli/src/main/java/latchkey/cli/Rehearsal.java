@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import latchkey.config.LabFile;
 import latchkey.drill.LabDrill;
 import latchkey.drill.PartRun;
 import latchkey.drill.load.plan.Part;
@@ -69,20 +70,10 @@ public final class Rehearsal {
               Settings.parse(options.settings()),
               false)
           .runAtOnce(Path.of(args[0], "load.history"));
-      run("status", "--lab", args[0]);
-      String device = lab.file().devices().getFirst().name();
-      run("token", "--lab", args[0], device);
-      run("access", "--lab", args[0], "device:" + device);
-      run("lab", "--help");
+      Main.run("status", "--lab", args[0]);
+      Main.run("lab", "--help");
       server.stop();
-      runApart(
-          JavaCommand.forRole("command"),
-          args[0],
-          "login",
-          lab.file().jobs().getFirst().name(),
-          "--lab",
-          args[0]);
-      runApart(JavaCommand.recording("command", Cache.TOKEN), args[0], "token", device);
+      rehearseCommands(args[0], lab.file());
       server.awaitEnd();
     }
     System.exit(0);
@@ -99,18 +90,17 @@ public final class Rehearsal {
     }
   }
 
-  private static void runApart(List<String> java, String home, String... args)
+  private static void rehearseCommands(String home, LabFile lab)
       throws IOException, InterruptedException {
-    var command = new ProcessBuilder(new ArrayList<>(java)).inheritIO();
-    command.command().add(Main.class.getName());
-    command.command().addAll(List.of(args));
+    var words = new ArrayList<>(JavaCommand.recording("command", Cache.COMMAND));
+    // With no profiles in the cache, a command compiles only what it runs. That saves it 60 ms.
+    words.addAll(List.of("-XX:-AOTRecordTraining", CommandRehearsal.class.getName(), home));
+    words.addAll(List.of(lab.jobs().getFirst().name(), lab.jobs().getLast().name()));
+    words.add(lab.devices().getFirst().name());
+    var command = new ProcessBuilder(words).inheritIO();
     // Whoever builds may have a real cluster in the environment, which this must not touch.
     command.environment().keySet().removeIf(name -> name.startsWith("LATCHKEY_"));
     command.environment().put("LATCHKEY_HOME", home);
     command.start().waitFor();
-  }
-
-  private static void run(String... args) {
-    Commands.parserFor(args).execute(args);
   }
 }

@@ -1,5 +1,7 @@
 package latchkey.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -7,21 +9,16 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLException;
-import javax.net.ssl.TrustManager;
 import latchkey.api.Urgency;
 
 /**
@@ -39,7 +36,9 @@ public final class HttpsTransport implements Transport, AutoCloseable {
 
   /** Trusts only servers whose certificate this authority signed for the name that is dialled. */
   public HttpsTransport(Path authorityPem, int threadCount) throws IOException {
-    try (InputStream authority = Files.newInputStream(authorityPem)) {
+    // Netty takes no spaces at a line's end, which a pasted certificate may have.
+    String pem = Files.readString(authorityPem, ISO_8859_1).replaceAll("(?m)[ \\t]++$", "");
+    try (InputStream authority = new ByteArrayInputStream(pem.getBytes(ISO_8859_1))) {
       tls =
           SslContextBuilder.forClient()
               .sslProvider(SslProvider.JDK)
@@ -52,26 +51,6 @@ public final class HttpsTransport implements Transport, AutoCloseable {
     threads =
         new MultiThreadIoEventLoopGroup(
             threadCount, new DefaultThreadFactory("api-client", true), NioIoHandler.newFactory());
-  }
-
-  /** Loads TLS on another thread, while a short-lived caller reads its settings. */
-  public static void warmUp() {
-    Thread.ofPlatform()
-        .daemon()
-        .start(
-            () -> {
-              try {
-                SSLContext context = SSLContext.getInstance("TLS");
-                context.init(null, new TrustManager[0], null);
-                SSLEngine engine = context.createSSLEngine();
-                engine.setUseClientMode(true);
-                engine.wrap(
-                    ByteBuffer.allocate(0),
-                    ByteBuffer.allocate(engine.getSession().getPacketBufferSize()));
-              } catch (GeneralSecurityException | SSLException _) {
-                // The real connection meets the same failure, and reports it.
-              }
-            });
   }
 
   @Override

@@ -22,7 +22,7 @@ public final class JavaCommand {
   public enum Cache {
     GENERAL("latchkey.aot", JAR),
     SERVER("latchkey-server.aot", "latchkey-server.jar"),
-    TOKEN("latchkey-token.aot", JAR);
+    COMMAND("latchkey-command.aot", JAR);
 
     private final String file;
 

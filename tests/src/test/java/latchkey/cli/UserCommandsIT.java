@@ -104,6 +104,22 @@ class UserCommandsIT {
     assertThat(logInToTheSwitch(typed[0], typed[1])).isEqualTo("yes");
   }
 
+  @Test
+  void tokensServesEachDeviceThatItCanAndNamesTheOthers() throws Exception {
+    String pasted = Files.readString(Path.of(lab.file().ca())).replace("\n", "  \r\n");
+    Files.writeString(home.resolve("pasted.pem"), pasted);
+
+    Result result = run(1, "tokens east-ios-0 nowhere west-eos-0 --lab LAB --ca HOME/pasted.pem");
+
+    List<String[]> lines = result.out().lines().map(it -> it.split(" ", -1)).toList();
+    assertThat(lines).map(it -> it[0]).containsExactly("east-ios-0", "west-eos-0");
+    assertThat(logInToTheSwitch(lines.getLast()[1], lines.getLast()[2])).isEqualTo("yes");
+    assertThat(result.err()).startsWith("latchkey: nowhere: There is no such device");
+    assertThat(
+            run(0, "tokens west-eos-0 --json --lab LAB").json().at("/west-eos-0/token").isString())
+        .isTrue();
+  }
+
   /** As in the Ansible example. */
   @Test
   void theNameFromOneRunWithAKeyFitsTheTokenFromTheNext() throws Exception {
