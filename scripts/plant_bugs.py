@@ -65,7 +65,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "no-receipt-for-a-refusal": [
         (
             "store/tokens/Tokens",
-            "spend(token, redeem, refusal, 0, nowMs).redemption(false, Optional.empty())",
+            "spend(token, redeem, refusal, 0, nowMs).redemption(false)",
             'Redemption.refused(refusal, "")',
         )
     ],
@@ -200,9 +200,7 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
         ("feed/LossFinder", "vetoes.principals().forEach(this::addRightsOf);", "")
     ],
     "losses-miss-a-vetoed-device": [("feed/LossFinder", "vetoes.reaches(device.name())", "false")],
-    "outlines-miss-a-veto": [
-        ("feed/Notices", "draft.add(new Outline(List.of(), next.vetoed()));", "")
-    ],
+    "outlines-miss-a-veto": [("feed/Notices", "draft.add(next.vetoed());", "")],
     "losses-miss-a-role": [("feed/LossFinder", "editedRoles.contains(grant.role())", "false")],
     "losses-of-another-history": [("feed/RecentLosses", "&& next.chainBefore() == chain", "")],
     "losses-miss-a-grant": [("feed/LossFinder", "addPolicy(old.policy(), next.policy());", "")],
