@@ -160,7 +160,7 @@ final class Names {
         : !asked.outcome().isDecided();
   }
 
-  /** It may have expired, or be unknown to the shard, or be under a name that was not offered. */
+  /** It may have expired, ended in a move, be unknown to the shard, or have another name. */
   private boolean mayHaveALoginThatIsNoLongerItsOwn(History.Mint mint, Attempt<?> later) {
     long lifetimeMs = judge.world().settings().loginLifetime().toMillis();
     var lines = new Lines(judge, this);
@@ -169,6 +169,11 @@ final class Names {
             it ->
                 !it.hasThePlainName()
                     || mint.attempt().beganMs() + lifetimeMs <= later.endedMs()
+                    || judge
+                        .inventory()
+                        .ends(
+                            mint.device().name(),
+                            judge.views(mint.attempt()).through(judge.views(later)))
                     || judge.losesItsHome(mint, later)
                     || lines.mayBeForgotten(it, later.endedMs()));
   }
