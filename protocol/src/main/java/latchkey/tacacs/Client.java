@@ -41,7 +41,7 @@ public interface Client {
   /** Whether nothing that is known speaks against the request. That is too little to act on. */
   boolean seemsGood(Request request);
 
-  /** The permit that {@link #authorize} would give now with no wait, or null. */
+  /** The permit that can be given at once to a request whose time is up, or null. */
   default @Nullable AuthorizationReply promptPermit(Request request) {
     return null;
   }

@@ -84,11 +84,16 @@ public final class Authorizer {
     return ifCached(asker, ofItsLine, command, false);
   }
 
-  /** Whether {@link #commandIfCached} would permit it now. It records nothing. */
+  /**
+   * For a command that can wait no longer for the answer of {@link #command}. Its shard has had its
+   * chance, so an old yes will do. It records nothing.
+   */
   public boolean isPermittedByTheCache(Asker asker, String command) {
-    return fromTheCache(asker, command)
-        .filter(it -> it.answer() instanceof Authorization.Permit)
-        .isPresent();
+    long nowMs = core.loop.monotonicMs();
+    LineCache.Entry live = underALease(asker.line(), nowMs);
+    return live != null
+        && byRules(rightsIfEnough(live, asker, command, nowMs), command)
+            instanceof Authorization.Permit;
   }
 
   /** Whether no rule, mark or lock that this server knows speaks against it. It is no permit. */
@@ -211,9 +216,12 @@ public final class Authorizer {
     var id = new ExecId();
     Supplier<CompletableFuture<Decided>> attempt =
         () -> cached ? orFromTheCache(asker, command, id) : decide(asker, command, id);
+    CompletableFuture<Decided> asked =
+        despitePauses(attempt, () -> seemsGood(asker, command), null);
+    // A look-up opens nothing, so its line's last login says nothing against it.
+    boolean isALookUp = command == null && asker.device().platform().looksUpBeforeLogin();
     return pauses
-        .watchDuring(
-            beforeASecondStop(asker, despitePauses(attempt, () -> seemsGood(asker, command), null)))
+        .watchDuring(isALookUp ? asked : beforeASecondStop(asker, asked))
         .exceptionally(failure -> new Decided(asker, denial(asker, Refused.reasonOf(failure))))
         .thenApply(decided -> audited(decided.asker(), command, decided.answer()));
   }
