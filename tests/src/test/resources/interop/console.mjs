@@ -423,6 +423,43 @@ async function signOnAndOut(page, desk, tia) {
   await page.context().close();
 }
 
+/** A lab's log is too short to take long, so the server's first page is repeated with no rows. */
+async function aLongSearchCanBeStoppedAndGoneOnWith(desk) {
+  const search = "**/v1/audit?*";
+  const rows = desk.locator("[data-heading=Event]");
+  await open(desk, "Audit");
+  for (const name of ["User", "Event"]) await desk.getByLabel(name).clear();
+  await desk.route(search, (route) =>
+    route.continue({ url: route.request().url().replace("limit=200", "limit=1") }),
+  );
+  const answer = desk.waitForResponse(search);
+  await press(desk, "Search");
+  const json = { ...(await (await answer).json()), records: [] };
+  await rows.waitFor();
+
+  let asked = 0;
+  await desk.route(search, async (route) => {
+    asked++;
+    await desk.waitForTimeout(50);
+    await route.fulfill({ json });
+  });
+  await press(desk, "Show more");
+  while (asked < 3) await desk.waitForTimeout(50);
+  await sees(desk, "Searched up to");
+  await press(desk, "Stop");
+  await desk.getByRole("button", { name: "Stop" }).waitFor({ state: "detached" });
+  const askedByThen = asked;
+  await desk.waitForTimeout(500);
+  assert.equal(asked, askedByThen);
+  assert.equal(await rows.count(), 1);
+
+  await desk.unrouteAll({ behavior: "wait" });
+  await press(desk, "Show more");
+  await rows.nth(1).waitFor();
+  const records = await desk.locator("details pre").allTextContents();
+  assert.equal(new Set(records).size, records.length);
+}
+
 async function aLockSaysWhatItLeavesRunning(tia, desk) {
   await tia.getByRole("option", { name: HOST }).click();
   const read = (name) => tia.getByRole("group", { name }).locator("code").textContent();
@@ -509,6 +546,7 @@ try {
   await anExpiredSignInAsksForNoCommand(page);
   await onlyTheConsoleCanUseTheCookie(page);
   await aResponderRevokes(desk, user);
+  await aLongSearchCanBeStoppedAndGoneOnWith(desk);
   const tia = await visit();
   await signOn(tia, "tia");
   await signOnAndOut(await visit(), desk, tia);
