@@ -263,7 +263,7 @@ final class Catalogue {
     return heldInClosed().overlaps(wanted) ? all() : open();
   }
 
-  private synchronized List<Volume> growing() {
+  synchronized List<Volume> growing() {
     return List.copyOf(growing.values());
   }
 

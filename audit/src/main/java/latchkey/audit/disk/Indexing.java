@@ -28,6 +28,9 @@ import latchkey.linux.DurableFile;
 /**
  * Keeps a folder's archives in {@linkplain FileIndex indexes across files}. Sixteen archives make
  * an index, and sixteen indexes of one tier a larger one, so a search asks few of either.
+ *
+ * <p>A segment has no index until it ends, which may be an hour. So it also has the growing ones
+ * {@linkplain PageKeys learn their keys}.
  */
 final class Indexing {
   static final String PREFIX = ".keys-";
@@ -38,6 +41,12 @@ final class Indexing {
 
   /** Files wait for the same thread to pack them. */
   private static final long TURN_NS = SECONDS.toNanos(1);
+
+  /**
+   * A search reads so many records in about 0.2 s. One server's segment is full by then, and so
+   * needs no learning, which takes 1 µs a record.
+   */
+  static final long MOST_UNLEARNT = 400_000;
 
   private static final int BUFFER_BYTES = 64 << 10;
 
@@ -67,9 +76,14 @@ final class Indexing {
     long changes = catalogue.changes();
     boolean mayBeDue =
         !isDone || changes != changesSeen || inUse.stream().anyMatch(FileIndex::hasFailed);
-    if (last.isDone() && mayBeDue) {
+    if (last.isDone() && (mayBeDue || hasTooMuchUnlearnt())) {
       changesSeen = changes;
-      job = thread.submit(this::takeTurn);
+      job =
+          thread.submit(
+              () -> {
+                learnKeys();
+                return mayBeDue && takeTurn();
+              });
       last.get();
     }
   }
@@ -90,6 +104,26 @@ final class Indexing {
     } while (merged && System.nanoTime() - endNs < 0);
     isDone = !merged;
     return isDone;
+  }
+
+  private boolean hasTooMuchUnlearnt() {
+    return catalogue.growing().stream().mapToLong(Volume::unlearnt).sum() > MOST_UNLEARNT;
+  }
+
+  /** For that thread. */
+  void learnKeys() {
+    long endNs = System.nanoTime() + TURN_NS;
+    while (hasTooMuchUnlearnt() && System.nanoTime() - endNs < 0) {
+      try {
+        Volume most =
+            catalogue.growing().stream().max(comparingLong(Volume::unlearnt)).orElse(null);
+        if (most != null) {
+          most.learnKeys();
+        }
+      } catch (IOException _) {
+        // A search will read that page, and deal with it.
+      }
+    }
   }
 
   /** A crash may have left an index beside the one that it went into. The larger then wins. */

@@ -14,9 +14,8 @@ import latchkey.audit.Page;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys that searches have seen in the pages of a file, so that later ones can skip pages. A
- * quiet server's segment has no index for an hour. It is forgotten if memory is short. For any
- * thread.
+ * The keys that have been seen in the pages of a file, so that searches can skip pages. A quiet
+ * server's segment has no index for an hour. It is forgotten if memory is short. For any thread.
  */
 final class PageKeys {
   /** The sorted 16-bit hashes of a page's keys, when it had this length. */

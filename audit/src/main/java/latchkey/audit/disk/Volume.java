@@ -46,6 +46,8 @@ final class Volume {
   private volatile long indexedAtNs;
   private volatile boolean sorted;
   private volatile boolean hasUnreadableEnd;
+  private volatile long learntRecords;
+  private int learntPages;
   private boolean endsMidPage;
   private volatile PageKeys keys = new PageKeys();
   private final List<Page> pages = new ArrayList<>();
@@ -311,6 +313,23 @@ final class Volume {
 
   private synchronized boolean aPageMayHave(List<Key> wanted) {
     return pages.isEmpty() || keys.anyMayHave(pages, wanted);
+  }
+
+  /** How many records of a growing segment came after those whose keys it has learnt. */
+  long unlearnt() {
+    return extent.ranges().count() - learntRecords;
+  }
+
+  /** For one thread. Reads its new pages for their keys, so that a search need not. */
+  void learnKeys() throws IOException {
+    learntRecords = extent.ranges().count();
+    try (Pages file = open()) {
+      List<Page> all = file instanceof UnindexedPages ? file.all() : List.of();
+      while (learntPages < all.size() - 1) {
+        Page page = all.get(learntPages++);
+        file.learn(page, file.read(page));
+      }
+    }
   }
 
   /** Its place in an index across files, if it has one. */

@@ -17,7 +17,11 @@ import java.util.TreeSet;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Collectors;
 import latchkey.audit.Batch;
+import latchkey.audit.Extent;
 import latchkey.audit.Key;
+import latchkey.audit.Packer;
+import latchkey.audit.Page;
+import latchkey.audit.Ranges;
 import latchkey.audit.Sifter;
 import latchkey.audit.Stored;
 import latchkey.audit.VariedRecords;
@@ -117,6 +121,33 @@ class IndexingTest {
     settle();
     assertThat(indexes()).hasSize(1).doesNotContain(index);
     assertThatOnlyFilesWithAKeyAreOpened(0);
+  }
+
+  @Test
+  void growingSegmentsLearnTheirKeysOnceTheyHoldManyRecords() throws Exception {
+    start();
+    var room = new Room(dir, _ -> new Space(900, 1000), System::nanoTime);
+    var inflow = new Inflow(catalogue, room, new Journal(dir), ForkJoinPool.commonPool());
+    String name = "audit-west-1-run-1.jsonl.zst";
+    Packer packer = new StreamPacker(name, 1 << 30, Runnable::run, _ -> {});
+    var wanted = List.of(new Key(Key.Kind.DEVICE, "r1"));
+    for (int page = 0; page < 4; page++) {
+      var event = new VariedRecords.Event(VariedRecords.START_MS, "account", "device", "r" + page);
+      long first = page * Indexing.MOST_UNLEARNT / 3;
+      // Each page claims a third of so many records.
+      Ranges claimed = Ranges.of("west-1", "run", first, first + Indexing.MOST_UNLEARNT / 3);
+      var extent = new Extent(claimed, event.timeMs(), event.timeMs());
+      inflow
+          .append(packer.add(new Batch(extent, event.line("west-1", "run", first) + '\n')), false)
+          .join();
+      inflow.append(packer.endPage().orElseThrow(), false).join();
+      indexing.learnKeys();
+      try (Pages file = catalogue.named(name).open()) {
+        List<Page> all = file.all();
+        assertThat(file.with(wanted)).isEqualTo(page < 3 ? all : List.of(all.get(1), all.get(3)));
+      }
+    }
+    inflow.closeAll();
   }
 
   private void assertThatOnlyFilesWithAKeyAreOpened(int unindexed) {

@@ -14,6 +14,8 @@ import latchkey.audit.Census;
 import latchkey.audit.Counted;
 import latchkey.audit.Found;
 import latchkey.audit.Key;
+import latchkey.audit.Page;
+import latchkey.audit.Piece;
 import latchkey.audit.Place;
 import latchkey.audit.Ranges;
 import latchkey.audit.Search;
@@ -24,7 +26,8 @@ import latchkey.server.audit.Remasking;
  * Times one member's part in searches of the files that {@link ManyRecords} wrote. Its arguments
  * are their folder and, to pack them first, another folder for the result. {@code -Donly=PATTERN}
  * chooses among the searches by their names, and {@code -Dcold=true} drops the files from the page
- * cache before each.
+ * cache before each. {@code -Dgrowing=true} copies the files as segments that have not ended, in
+ * place of packing them.
  */
 public final class SearchBenchmark {
   private static final int PAGE = 10_000;
@@ -60,7 +63,8 @@ public final class SearchBenchmark {
   public static void main(String[] args) throws Exception {
     Zstandard.load();
     Path folder = Path.of(args[args.length - 1]);
-    if (args.length > 1) {
+    boolean areGrowing = Boolean.getBoolean("growing");
+    if (args.length > 1 && !areGrowing) {
       pack(Path.of(args[0]), Files.createDirectories(folder));
     }
     try (var shelf = new Shelf(folder, 128 << 20, Space::of)) {
@@ -75,6 +79,9 @@ public final class SearchBenchmark {
       while (shelf.stock().handle((_, failure) -> failure != null).join()) {
         Thread.sleep(50);
       }
+      if (areGrowing) {
+        grow(shelf, Path.of(args[0]));
+      }
       long records = shelf.stock().join().held().count();
       long bytes = filesIn(folder).stream().mapToLong(it -> it.toFile().length()).sum();
       System.out.printf("%d records, %.1f bytes each%n", records, (double) bytes / records);
@@ -86,6 +93,19 @@ public final class SearchBenchmark {
       }
       if (isChosen("census")) {
         count(shelf);
+      }
+    }
+  }
+
+  /** It then waits for about as long as it takes to learn their keys. */
+  private static void grow(Shelf shelf, Path from) throws Exception {
+    for (Path file : filesIn(from)) {
+      try (var archive = Archive.open(file)) {
+        List<Page> pages = archive.all();
+        byte[] bytes = Pages.readAt(archive.file(), 0, (int) pages.getLast().end());
+        String name = "audit-s-" + file.getFileName();
+        shelf.append(new Piece(name, 0, bytes, pages, Piece.Ending.PAGE), false).join();
+        Thread.sleep(Archive.extentOf(file).ranges().count() / 500);
       }
     }
   }
