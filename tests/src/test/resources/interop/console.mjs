@@ -428,7 +428,7 @@ async function aLongSearchCanBeStoppedAndGoneOnWith(desk) {
   const search = "**/v1/audit?*";
   const rows = desk.locator("[data-heading=Event]");
   await open(desk, "Audit");
-  for (const name of ["User", "Event"]) await desk.getByLabel(name).clear();
+  for (const name of ["User", "Event", "Outcome"]) await desk.getByLabel(name).clear();
   await desk.route(search, (route) =>
     route.continue({ url: route.request().url().replace("limit=200", "limit=1") }),
   );

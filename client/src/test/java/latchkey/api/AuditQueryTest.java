@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class AuditQueryTest {
+  private static final Pattern EVENT = Pattern.compile("`(\\w+)`");
+
   @Test
   void theEventsThatCanBeSearchedAreThoseOfTheManual() throws IOException {
     var documented =
@@ -15,7 +18,8 @@ class AuditQueryTest {
             .dropWhile(line -> !line.startsWith("| `event` |"))
             .skip(2)
             .takeWhile(line -> line.startsWith("|"))
-            .map(line -> line.split("`", 3)[1])
+            .flatMap(line -> EVENT.matcher(line.split(" \\| ", 2)[0]).results())
+            .map(it -> it.group(1))
             .toList();
 
     assertThat(AuditQuery.EVENTS).containsExactlyInAnyOrderElementsOf(documented);

@@ -12,6 +12,8 @@ import latchkey.audit.Ranges;
 import latchkey.audit.Stored;
 import latchkey.config.Endpoint;
 import latchkey.config.SyslogTlsOptions;
+import latchkey.link.CertifiedKey;
+import latchkey.link.Pem;
 import latchkey.server.audit.Syslog;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +44,12 @@ final class SyslogSink implements Sink {
     maxMessageBytes = options.maxMessageBytes();
     try {
       var builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
-      options.ca().ifPresent(file -> builder.trustManager(file.toFile()));
+      if (options.ca().isPresent()) {
+        builder.trustManager(Pem.readCertificates(options.ca().get()));
+      }
       if (options.certificate().isPresent()) {
-        builder.keyManager(
-            options.certificate().get().toFile(), options.key().orElseThrow().toFile());
+        var own = CertifiedKey.read(options.certificate().get(), options.key().orElseThrow());
+        builder.keyManager(own.key(), own.chain());
       }
       tls = ((JdkSslContext) builder.build()).context();
     } catch (IllegalArgumentException | IOException e) {
