@@ -35,7 +35,7 @@ public final class SearchBenchmark {
   /** It starts so long after the first record, and ends once it has found enough. */
   private record Trial(String name, List<Key> keys, String command, long skippedMs, int enough) {
     Trial(String name, List<Key> keys, String command) {
-      this(name, keys, command, -60_000, Integer.MAX_VALUE);
+      this(name, keys, command, -VariedRecords.START_MS, Integer.MAX_VALUE);
     }
   }
 
