@@ -72,6 +72,17 @@ The word's search spends 27 ns a record on each of four threads. It must read an
 
 Packing once and sending the result was not built. A member would have to check that the server's file has the same lines before it deleted its own, which is a third of the work.
 
+## Packing in a peak of hours
+
+Putting packing off hid its cost from every short run, and could not help a peak of over an hour. It was also by-passed wherever `audit_files` kept the folder's size level. So it is gone, and a file is packed five seconds after it ends.
+
+Printing a page back went through its 32 blocks in turn, row by row, and missed the CPU's cache each time. Each block is now checked by itself, against a checksum of its own lines. That took packing from 2.9 µs a record to 2.1, and from 1.9 to 1.7 for a quiet server.
+
+What is left is flat: looking pieces up 28%, cutting lines 17%, reading back 17%, asking the masking 13%, compressing 10% and decompressing 8%.
+By those shares, packing once and having the other two copies check the result would take 3.3 µs for all three in place of 6.0, or 0.16 cores less at the peak. It needs a new exchange between three machines, and was not built. Without the check it would be 2.2, but one bad member could then replace all three copies.
+
+[Searching](audit-searching.md) has since changed too.
+
 ## Masking
 
 A search must pass every command that today's rules would mask further (see [sifting](audit-sifting.md)), and asking that costs more than the pattern. So a member notes those commands in the block, with its release's name. Under a later release it asks again for each distinct command, which makes a word's search of old files slower. It took 0.73 s in place of 0.27.
@@ -88,3 +99,5 @@ A backlog is masked again on its way out, and that took two fifths of the export
 Beside 60,000 new records a second, on four busy CPUs that also ran the sink, the two together took rsyslog from 140,000 records a second to 229,000, and Kafka from 105,000 to 194,000. I did not time them apart, and the first figures were taken under a profiler.
 
 On the 32 CPUs, with both sinks running at once on half each and 23 s withheld in 38, the backlog shrank by 141,000 and 146,000 a second for rsyslog in two periods of 10 s, but only by 83,000 and 55,000 for Kafka. With the new records, rsyslog got 3.4 times the peak's rate and Kafka 2.2. I do not know why Kafka was slower there. The two shared one disk.
+
+A later profile showed the exporter's one thread full, with two fifths of its time in masking and most of the rest in Kafka's producer. A backlog now passes through three threads, which read, mask and send.

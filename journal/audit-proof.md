@@ -29,8 +29,26 @@ I first signed once a minute. But a lab is stopped by a kill, so a short trial l
 
 A reader who is not an admin sees `bad_credentials` where the record says `locked`. With the hashes, that reader could test which it was, and so learn that a password was right. A search therefore withholds the signed text and the signature from all but admins.
 
+## The end of a run that crashed
+
+Up to a minute of records, or 10,240 at the peak, followed the last checkpoint. In one outside check that was 13,000 of 288,000, and anybody could have changed them unseen.
+
+| Option | Verdict |
+|---|---|
+| Sign every batch | It leaves no gap at all. But a light server's batch is one record, so a signature would take five times the room of what it signs |
+| A key that moves on with each batch | The same room, and whoever checks would need a secret |
+| The server's next run signs the end | A destroyed server has no next run, and a stopped one's disk is open to change for as long as it is down |
+| **Store members sign it** | They got the records from the server over TLS, and are still running |
+
+A member that holds the last record of a run looks at it once its writer has a newer run or has fallen silent, and the end has stood still for 2.5 s. It reads back to the last checkpoint, from other members if need be, and writes a **seal** into its own log. That is a checkpoint with `sealed_by`, so it is copied, exported and checked by `openssl` like any other.
+
+The danger is that a member launders a forgery: add records to its disk, and it would seal them. So only seals within five minutes of a run's first count, none counts after a clean stop, and `audit verify` prints when the first was made.
+A server that was only paused is sealed too. That is harmless, because seals are checked beside the run's own checkpoints and never in their place.
+
+**No design can do the rest.** If every machine stops at once, whatever signs afterwards can only sign what the disks then hold, unless each batch was signed. And even then a run whose last batches were removed looks like one that crashed a little earlier, to anybody who kept nothing outside.
+
 ## What it cannot do
 
-- A record that is added after a crashed run's last checkpoint looks like a true one, and both are listed as `unsigned`. The next run could sign that end, but only after it has heard from every member, since one may hold a batch that its own disk lacks.
+- A record that is added after a crashed run's seals looks like a batch that only its server's disk had, and both are listed as `unsigned`.
 - Lines that have only changed places are seen in a server's files and in segments, but not in a member's other files, where repairs arrive newest first. Their order is in their numbers anyway.
 - It holds every stretch in memory, so a check of billions of records has to go run by run.

@@ -276,6 +276,22 @@ class VerificationTest {
                 0, List.of(new Finding(Finding.Kind.UNTRUSTED, "s/a/2-11", ""))));
   }
 
+  @Test
+  void aNewAuthorityInTheMiddleOfARunIsNoAlarm() throws IOException {
+    Run run = new Run("a").write(10);
+    pass(60_000);
+    Authority next = Authority.create("test");
+    key = next.issue(SERVER);
+    run.write(10).stop();
+    assertThat(findings()).as("with the old one alone").containsExactly("untrusted s/a/13-22");
+
+    var both = List.of(AUTHORITY.certificate(), next.certificate());
+    assertThat(new Verification(List.of(dir), both).run(nowMs()))
+        .isEqualTo(new Verification.Verdict(22, List.of()));
+    var newOne = new Verification(List.of(dir), List.of(next.certificate()));
+    assertThat(alarmsOf(newOne.run(nowMs()))).isEmpty();
+  }
+
   /** A member with a folder of this name takes each of the server's runs to have ended. */
   private void seal(Identity member, String name) throws Exception {
     List<Stored> held =
