@@ -111,6 +111,8 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [Proving the audit log](audit-proof.md)
 - [Who had access at an earlier time](access-at.md)
 - [What an audit record costs to write](audit-writing.md)
+- [Where a record's wait goes](audit-hops.md)
+- [Searches by key, and searches with many results](audit-searching.md)
 - [Which members a server polls](audit-holders.md)
 - [Filtering a search where the records are](audit-sifting.md)
 - [Where the audit log's second copy lives](audit-copies.md)
