@@ -113,8 +113,6 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [What an audit record costs to write](audit-writing.md)
 - [Where a record's wait goes](audit-hops.md)
 - [Searches by key, and searches with many results](audit-searching.md)
-- [Where a record's wait goes](audit-hops.md)
-- [Searches by key, and searches with many results](audit-searching.md)
 - [Which members a server polls](audit-holders.md)
 - [Filtering a search where the records are](audit-sifting.md)
 - [Where the audit log's second copy lives](audit-copies.md)
