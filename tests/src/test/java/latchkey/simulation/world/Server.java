@@ -190,9 +190,9 @@ public final class Server extends Node {
     return broker.intake();
   }
 
-  /** It has every mark up to this index, in its view or ahead of it. */
+  /** It enforces every mark up to this index, by its view, a notice, an outline or losses. */
   public long knownIndex() {
-    return Math.max(mirror.known(), enforcedIndex());
+    return Math.max(mirror.outlined(), enforcedIndex());
   }
 
   /** Each change up to this index is in its view, or is due and so enforced by its losses. */
