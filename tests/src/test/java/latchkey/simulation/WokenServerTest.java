@@ -11,8 +11,11 @@ import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import latchkey.model.marks.Subject;
+import latchkey.model.platforms.Platform;
 import latchkey.simulation.world.Attempt;
 import latchkey.simulation.world.Client;
+import latchkey.simulation.world.Outcome;
+import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 import latchkey.testing.KnownIssue;
@@ -66,6 +69,23 @@ class WokenServerTest {
     far.server().process().pause();
 
     assertThat(wakeToACommandOf(ended).await()).isEqualTo(REVOKED);
+  }
+
+  /** A look-up opens nothing, so it can wait for the true answer. */
+  @Test
+  void itRepeatsNoOldDenialToALookUp() {
+    Client home = world.region(WEST);
+    Shell ended = home.logIn(MONITOR, Population.device(WEST, Platform.LINUX));
+    assertThat(home.revoke(MONITOR)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    assertThat(ended.execAt(far.server()).await()).isEqualTo(Outcome.BARRED);
+    far.server().process().pause();
+    world.runFor(ofSeconds(2));
+
+    Attempt<?> lookUp = ended.execAt(far.server());
+    far.server().process().resume();
+
+    assertThat(lookUp.await()).isEqualTo(Outcome.BARRED);
   }
 
   private Shell newLogin() {
