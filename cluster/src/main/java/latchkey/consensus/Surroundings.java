@@ -38,9 +38,12 @@ public record Surroundings(
     return layouts.get();
   }
 
-  /** For a member of this group, whose calls may then take {@link Detours}. */
-  public Surroundings withDetoursThrough(List<String> group) {
-    Surroundings far = withDetoursThroughTheThirdRegion(() -> true);
+  /**
+   * For a member of this group, whose calls may then take {@link Detours}. While it knows that it
+   * is cut off it opens no tunnels, whose handshakes would hold up those of its rounds at the heal.
+   */
+  public Surroundings withDetoursThrough(List<String> group, BooleanSupplier isCut) {
+    Surroundings far = withDetoursThroughTheThirdRegion(() -> !isCut.getAsBoolean());
     return on(loop, new Detours(far, new ThroughAPeer(this, group)));
   }
 

@@ -30,7 +30,8 @@ import java.util.function.Supplier;
  *
  * <p>Servers are many, so each makes fresh attempts only while a call waits, and ever more seldom
  * while they connect and get no answer. Each of those costs a slow peer another handshake. One of a
- * crowd gives up once no call waits, or the end of a cut would complete thousands at once.
+ * crowd gives up once no call waits, or the end of a cut would complete thousands at once. So does
+ * a member that dials a tunnel.
  */
 final class Dial {
   private static final long RETRY_MS = 1000;
@@ -77,7 +78,7 @@ final class Dial {
     this.credentials = credentials;
     this.book = book;
     this.to = to;
-    this.sparing = sparing;
+    this.sparing = sparing || (to.carrier() != null && !isAServers());
     this.address = address;
     this.onHeard = onHeard;
     this.onReached = onReached;
@@ -105,7 +106,7 @@ final class Dial {
 
   /** Says whether any call waits for the connection. For any one thread. */
   void setAwaited(boolean now) {
-    if (awaited != now && isAServers()) {
+    if (awaited != now && (sparing || isAServers())) {
       awaited = now;
       Transport.BACKGROUND.execute(this::renewIfDue);
     }

@@ -113,7 +113,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
       Executor builder,
       long heapBytes) {
     List<String> members = direct.layout().members(shard);
-    around = direct.withDetoursThrough(members);
+    around = direct.withDetoursThrough(members, () -> witness != null && witness.isCut());
     this.shard = shard;
     state = new StoreState(shard, around.layout());
     around.layouts().follow(() -> state.mirror.view().growths());

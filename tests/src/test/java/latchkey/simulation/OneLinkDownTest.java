@@ -177,6 +177,18 @@ class OneLinkDownTest {
     assertThat(world.network().tunnelsOf(ordinary.process())).isPositive();
   }
 
+  @InWorlds
+  void aWitnessThatIsCutOffAsksThroughNoTunnel(long seed) {
+    var world = World.threeRegions(seed);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(5));
+
+    world.network().setTunnelOpening(1);
+    world.runFor(ofSeconds(5));
+
+    assertThat(world.network().tunnelsOf(world.leaderOf(world.witness(WEST)).process())).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = 80)
   void aServerWithNoTunnelHasTimeToOpenOneBetweenNearerRegions(long roundTripMs) {

@@ -315,6 +315,11 @@ public final class Witness {
         && poll.locksHeard() != state.localLocks().fingerprint();
   }
 
+  /** Whether this member leads, and its rounds find the region cut off. */
+  public boolean isCut() {
+    return replica.isLeader() && lease.isCut();
+  }
+
   public long backlogMs() {
     return Math.max(ownBacklogMs.getAsLong(), strain.backlogMs(loop.monotonicMs()));
   }
