@@ -81,7 +81,7 @@ public final class ServerNode {
   /** Set by the JVM flags for servers that have less than a core each. */
   private static final boolean CROWDED = Boolean.getBoolean("latchkey.crowded");
 
-  /** Turned off by the JVM flags for processes that end soon, or that get few commands. */
+  /** Turned off by the JVM flags for processes that end soon. */
   private static final boolean WARMS_UP = !Boolean.getBoolean("latchkey.start_cold");
 
   private final ServerConfig config;
@@ -186,7 +186,7 @@ public final class ServerNode {
     if (share != null) {
       share.serve(broker.authorizer()::permits);
     }
-    if (!WARMS_UP) {
+    if (!WARMS_UP || CROWDED) {
       broker.connectToItsShards().join();
     }
     broker.whenStillOpen().join();
@@ -300,7 +300,7 @@ public final class ServerNode {
   /** A server that cannot finish this still serves, if slowly at first. */
   private void warmUp(ServerAudit audit, Broker broker, String region) {
     try (AuditWriter log = audit.discarding(node.id())) {
-      WarmUp.run(broker.auditedTo(new CountingAudit(log, new PrometheusRegistry())), region);
+      WarmUp.run(broker.auditedTo(new CountingAudit(log, new PrometheusRegistry())), region, CROWDED ? WarmUp.Extent.BRIEF : WarmUp.Extent.FULL);
     } catch (IOException e) {
       LoggerFactory.getLogger(ServerNode.class).info("The warm-up ended early: {}", e.getMessage());
     }

@@ -14,7 +14,7 @@ import latchkey.store.logins.BusyLines;
 
 /** Fills a new server's cache with its region's newest lines, which are the busy ones (P14). */
 public final class Preload {
-  /** Of a thousand lines each. */
+  /** Of a thousand lines each. One of a crowd serves few of them, and reads a single page. */
   private static final int MOST_PAGES = 16;
 
   private static final long CONNECT_MS = 3000;
@@ -23,11 +23,12 @@ public final class Preload {
   private final LineCache cache;
   private final long endMs;
   private final List<Line> found = new ArrayList<>();
-  private int pagesLeft = MOST_PAGES;
+  private int pagesLeft;
 
   private Preload(Core core, LineCache cache, long withinMs) {
     this.core = core;
     this.cache = cache;
+    pagesLeft = core.oneOfACrowd ? 1 : MOST_PAGES;
     endMs = core.loop.monotonicMs() + withinMs;
   }
 

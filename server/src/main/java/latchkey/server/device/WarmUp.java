@@ -47,6 +47,27 @@ import org.slf4j.LoggerFactory;
  * can have and tokens that were never minted, so no request can open, end or use a login.
  */
 public final class WarmUp implements Clients {
+  /** How much a server does before it opens. */
+  public enum Extent {
+    FULL(1, 1000),
+
+    /**
+     * For each of hundreds, which start together and share one store. The first to open get the
+     * devices of all the others; see journal/storms-of-300-and-1000-servers.md.
+     */
+    BRIEF(10, 300);
+
+    /** One session in so many has a login and its records, which the store must commit. */
+    private final int loginOneIn;
+
+    private final int permits;
+
+    Extent(int loginOneIn, int permits) {
+      this.loginOneIn = loginOneIn;
+      this.permits = permits;
+    }
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
   /** The JVM compiles a rehearsed method at its 128th call. */
@@ -62,7 +83,6 @@ public final class WarmUp implements Clients {
   private static final int SESSIONS_LIMIT_MS = 3000;
 
   private static final int PRELOAD_LIMIT_MS = 1500;
-  private static final int PERMITS = 1000;
   private static final int REPLY_LIMIT_MS = 2000;
   private static final Caller NOBODY = new Caller("(warm-up)", "0", "192.0.2.1");
 
@@ -72,11 +92,13 @@ public final class WarmUp implements Clients {
   private final SecureRandom random = new SecureRandom();
   private final byte[] key = new byte[16];
   private final Broker broker;
+  private final Extent extent;
   private final Port unseen;
   private final Device device;
   private int sessionId;
 
-  private WarmUp(Broker broker, String region) {
+  private WarmUp(Broker broker, String region, Extent extent) {
+    this.extent = extent;
     this.broker = broker;
     unseen = new Port(broker, new RequestMetrics(new PrometheusRegistry()));
     random.nextBytes(key);
@@ -100,9 +122,11 @@ public final class WarmUp implements Clients {
    *
    * @param broker one whose audit log is not the server's own
    */
-  public static void run(Broker broker, String region) throws IOException {
-    var warmUp = new WarmUp(broker, region);
-    PolicyWarmUp.start(broker.whenOpen(), () -> broker.view().estate().policy());
+  public static void run(Broker broker, String region, Extent extent) throws IOException {
+    var warmUp = new WarmUp(broker, region, extent);
+    if (extent == Extent.FULL) {
+      PolicyWarmUp.start(broker.whenOpen(), () -> broker.view().estate().policy());
+    }
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try (TacacsListener listener =
         TacacsListener.open(
@@ -177,7 +201,7 @@ public final class WarmUp implements Clients {
   /** Only a real line reaches a permit. The answers go to nobody. */
   private int preload() {
     List<Line> lines = hasLease() ? broker.preload(PRELOAD_LIMIT_MS).join() : List.of();
-    for (Line line : lines.subList(0, Math.min(PERMITS, lines.size()))) {
+    for (Line line : lines.subList(0, Math.min(extent.permits, lines.size()))) {
       Device real = broker.view().estate().devices().get(line.device());
       if (real != null && real.prefix().isHost()) {
         var asker =
@@ -194,6 +218,11 @@ public final class WarmUp implements Clients {
 
   /** The login has a connection to itself, and the rest share one, which costs less. */
   private List<List<Body>> session(int number) {
+    if (number % extent.loginOneIn != 0) {
+      return List.of(
+          List.of(new AuthorizationRequest(NOBODY, COMMAND)),
+          List.of(new AccountingRequest(AccountingRequest.STOP, NOBODY, COMMAND)));
+    }
     String task = "task_id=" + number;
     Token token = Token.generate(broker.layout().homeOf(device), random);
     var shell = Arguments.of(task, "service=shell");
