@@ -300,7 +300,10 @@ public final class ServerNode {
   /** A server that cannot finish this still serves, if slowly at first. */
   private void warmUp(ServerAudit audit, Broker broker, String region) {
     try (AuditWriter log = audit.discarding(node.id())) {
-      WarmUp.run(broker.auditedTo(new CountingAudit(log, new PrometheusRegistry())), region, CROWDED ? WarmUp.Extent.BRIEF : WarmUp.Extent.FULL);
+      WarmUp.run(
+          broker.auditedTo(new CountingAudit(log, new PrometheusRegistry())),
+          region,
+          CROWDED ? WarmUp.Extent.BRIEF : WarmUp.Extent.FULL);
     } catch (IOException e) {
       LoggerFactory.getLogger(ServerNode.class).info("The warm-up ended early: {}", e.getMessage());
     }
