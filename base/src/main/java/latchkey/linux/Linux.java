@@ -11,11 +11,13 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.Arrays;
 
 /**
  * Raw system calls for one thread. A call that fails gives the negated error number.
  *
- * <p>All go through {@code syscall(2)}, so a process pays for linking only one foreign function.
+ * <p>All go through {@code syscall(2)}, so a process pays for linking at most two foreign
+ * functions.
  */
 public final class Linux {
   static final boolean X86 = System.getProperty("os.arch").equals("amd64");
@@ -37,14 +39,16 @@ public final class Linux {
   private static final int RLIMIT_NOFILE = 7;
   private static final int F_DUPFD_CLOEXEC = 1030;
 
-  private static final MethodHandle SYSCALL = link();
+  private static final MethodHandle SYSCALL = link(Linker.Option.captureCallState("errno"));
   private static final long ERRNO_OFFSET =
       Linker.Option.captureStateLayout().byteOffset(MemoryLayout.PathElement.groupElement("errno"));
 
-  private static final Class<?> SEGMENT_CLASS = MemorySegment.NULL.getClass();
+  /** In a server, each call that keeps its error number leaves 32 bytes of garbage. */
+  private static final class Blind {
+    static final MethodHandle SYSCALL = link();
+  }
 
-  private final MemorySegment captured =
-      Arena.ofAuto().allocate(Linker.Option.captureStateLayout());
+  private final MemorySegment state = Arena.ofAuto().allocate(Linker.Option.captureStateLayout());
 
   int call(Call call, long a) {
     return call(call, a, 0, 0, 0, 0);
@@ -56,17 +60,27 @@ public final class Linux {
 
   int call(Call call, long a, long b, long c, long d, long e) {
     long result;
-    // The call slices this segment, which leaves garbage unless the compiler knows its exact class.
-    MemorySegment state = captured;
-    if (state.getClass() != SEGMENT_CLASS) {
-      throw new AssertionError(state.getClass());
-    }
     try {
       result = (long) SYSCALL.invokeExact(state, call.number, a, b, c, d, e, 0L);
     } catch (Throwable impossible) {
       throw new AssertionError(impossible);
     }
     return result < 0 ? -state.get(JAVA_INT, ERRNO_OFFSET) : (int) result;
+  }
+
+  /** For frequent calls. It gives -1 for any failure. */
+  static int callBlind(Call call, long a, long b, long c, long d, long e) {
+    try {
+      return (int) (long) Blind.SYSCALL.invokeExact(call.number, a, b, c, d, e, 0L);
+    } catch (Throwable impossible) {
+      throw new AssertionError(impossible);
+    }
+  }
+
+  /** For a frequent call that seldom fails, and may then be made again to learn why. */
+  int callRepeatable(Call call, long a, long b, long c, long d, long e) {
+    int result = callBlind(call, a, b, c, d, e);
+    return result >= 0 ? result : call(call, a, b, c, d, e);
   }
 
   /** Passes a call's result on, or throws {@link UncheckedIOException} if it is an error. */
@@ -115,17 +129,18 @@ public final class Linux {
     timespec.set(JAVA_LONG, Long.BYTES, micros % 1_000_000 * 1000);
   }
 
-  private static MethodHandle link() {
+  private static MethodHandle link(Linker.Option... more) {
     if (!System.getProperty("os.name").equals("Linux")
         || !(X86 || System.getProperty("os.arch").equals("aarch64"))) {
       throw new UnsupportedOperationException("this needs Linux on x86-64 or 64-bit Arm");
     }
     Linker linker = Linker.nativeLinker();
+    Linker.Option[] options = Arrays.copyOf(more, more.length + 1);
+    options[more.length] = Linker.Option.firstVariadicArg(1);
     return linker.downcallHandle(
         linker.defaultLookup().findOrThrow("syscall"),
         FunctionDescriptor.of(
             JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
-        Linker.Option.firstVariadicArg(1),
-        Linker.Option.captureCallState("errno"));
+        options);
   }
 }

@@ -109,7 +109,7 @@ public final class Poller implements Executor, AutoCloseable {
       watchers[fd] = null;
       interests[fd] = 0;
     }
-    linux.call(Call.CLOSE, fd);
+    Linux.callBlind(Call.CLOSE, fd, 0, 0, 0, 0);
   }
 
   /** The action may close descriptors. */
@@ -215,7 +215,8 @@ public final class Poller implements Executor, AutoCloseable {
     int ready;
     if (timeoutUs % 1000 == 0) {
       ready =
-          linux.call(Call.EPOLL_PWAIT, epoll, events.address(), MAX_EVENTS, timeoutUs / 1000, 0);
+          linux.callRepeatable(
+              Call.EPOLL_PWAIT, epoll, events.address(), MAX_EVENTS, timeoutUs / 1000, 0);
     } else {
       Linux.writeTimespec(timeoutUs, argument);
       ready =

@@ -94,7 +94,7 @@ public final class Ring implements AutoCloseable {
     }
     int count = queues.size();
     rings.set(JAVA_INT, sqTailAt, taken + count);
-    int submitted = Math.max(0, linux.call(Call.IO_URING_ENTER, fd, count, 0, 0, 0));
+    int submitted = Math.max(0, Linux.callBlind(Call.IO_URING_ENTER, fd, count, 0, 0, 0));
     while (rings.get(JAVA_INT, cqTailAt) != taken + submitted) {
       linux.call(Call.IO_URING_ENTER, fd, 0, submitted, ENTER_GETEVENTS, 0);
     }

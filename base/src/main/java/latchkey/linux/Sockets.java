@@ -150,7 +150,8 @@ public final class Sockets {
 
   /** The next connection's socket. {@link #peer} then says who it is. */
   public int accept(int fd) {
-    return linux.call(Call.ACCEPT4, fd, address.address(), room(), Linux.NONBLOCK_CLOEXEC, 0);
+    return linux.callRepeatable(
+        Call.ACCEPT4, fd, address.address(), room(), Linux.NONBLOCK_CLOEXEC, 0);
   }
 
   /** Good until the next call. */
@@ -160,7 +161,15 @@ public final class Sockets {
 
   /** How many bytes came, which {@link #received} then holds; 0 at the end of a stream. */
   public int receive(int fd) {
-    int count = linux.call(Call.RECVFROM, fd, input.address(), BUFFER_BYTES);
+    return noteReceived(linux.call(Call.RECVFROM, fd, input.address(), BUFFER_BYTES));
+  }
+
+  /** The same, but -1 if nothing came for any reason. A broken stream gives its end next. */
+  public int receiveAny(int fd) {
+    return noteReceived(Linux.callBlind(Call.RECVFROM, fd, input.address(), BUFFER_BYTES, 0, 0));
+  }
+
+  private int noteReceived(int count) {
     inputBytes.position(0).limit(Math.max(0, count));
     return count;
   }
@@ -194,7 +203,7 @@ public final class Sockets {
 
   private boolean readTcpInfo(int fd) {
     integers.set(JAVA_INT, 0, (int) tcpInfo.byteSize());
-    return linux.call(
+    return Linux.callBlind(
             Call.GETSOCKOPT, fd, IPPROTO_TCP, TCP_INFO, tcpInfo.address(), integers.address())
         == 0;
   }
@@ -213,14 +222,14 @@ public final class Sockets {
     int flags = last ? MSG_NOSIGNAL | MSG_MORE : MSG_NOSIGNAL;
     while (!queue.isEmpty()) {
       int length = queue.copyTo(output, 0, BUFFER_BYTES);
-      int count = linux.call(Call.SENDTO, fd, output.address(), length, flags, 0);
+      int count = linux.callRepeatable(Call.SENDTO, fd, output.address(), length, flags, 0);
       if (count < 0) {
         return count == -Linux.EAGAIN ? 0 : count;
       }
       queue.drop(count);
       if (last && queue.isEmpty()) {
         // A close would send them too, but not if a byte is unread: then it drops them and resets.
-        linux.call(Call.SHUTDOWN, fd, SHUT_WR, 0);
+        Linux.callBlind(Call.SHUTDOWN, fd, SHUT_WR, 0, 0, 0);
       }
     }
     return 0;

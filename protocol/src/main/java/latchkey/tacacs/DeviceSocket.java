@@ -3,7 +3,6 @@ package latchkey.tacacs;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import latchkey.linux.ByteQueue;
-import latchkey.linux.Linux;
 import latchkey.linux.Poller;
 import latchkey.linux.Ring;
 import latchkey.linux.Sockets;
@@ -153,7 +152,7 @@ final class DeviceSocket implements Transport, Poller.Watcher {
       return;
     }
     long askedAtMs = monotonicMs(); // First, since a pause may follow the read.
-    int count = worker.sockets.receive(fd);
+    int count = worker.sockets.receiveAny(fd);
     if (count > 0) {
       emptyAtMs = unread.isEmpty() ? emptiedAtMs : emptyAtMs;
       emptiedAtMs = count < Sockets.BUFFER_BYTES ? askedAtMs : emptiedAtMs;
@@ -165,8 +164,6 @@ final class DeviceSocket implements Transport, Poller.Watcher {
       waitedMs = worker.waitedMs(fd, monotonicMs());
     } else if (count == 0) {
       inputEnded = true;
-    } else if (count != -Linux.EAGAIN) {
-      close();
     }
   }
 

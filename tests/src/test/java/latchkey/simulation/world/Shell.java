@@ -1,5 +1,6 @@
 package latchkey.simulation.world;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static latchkey.tacacs.AccountingRequest.START;
 import static latchkey.tacacs.AccountingRequest.STOP;
 
@@ -142,6 +143,20 @@ public final class Shell {
             (broker, asker) -> broker.authorizer().command(asker, command),
             Shell::outcomeOf));
     return commands.getLast().from(source);
+  }
+
+  /** What its usual server says of a command that can wait no longer. */
+  public boolean isPermittedAtTheDeadline(String command) {
+    return usual
+            .ask(
+                login.box(),
+                login.box().nextSource(),
+                login.caller(),
+                (broker, asker) ->
+                    completedFuture(broker.authorizer().isPermittedByTheCache(asker, command)),
+                permitted -> permitted ? Outcome.PERMITTED : Outcome.OVERLOADED)
+            .await()
+        == Outcome.PERMITTED;
   }
 
   /** Ends it, and sends the stop record or another copy of it. */
