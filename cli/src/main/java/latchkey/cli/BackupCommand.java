@@ -13,6 +13,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Iterator;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import latchkey.api.BackupReply;
 import latchkey.client.Client;
@@ -30,6 +31,8 @@ import picocli.CommandLine.Parameters;
     footer =
         "%nOnly the cluster's sealing key opens it, so keep a copy of the cluster's folder too.")
 final class BackupCommand implements Callable<Integer> {
+  private static final int PIECES_AT_ONCE = 4;
+
   @Parameters(
       paramLabel = "FILE",
       description = "An earlier backup of this cluster is replaced, once the new one is whole.")
@@ -127,8 +130,12 @@ final class BackupCommand implements Callable<Integer> {
   private static Iterator<byte[]> pieces(Client client, String credential) {
     BackupReply backup = Connection.await(client.beginBackup(credential));
     return IntStream.range(0, backup.pieces())
-        .mapToObj(
-            piece -> Connection.await(client.backupPiece(credential, backup.id(), piece)).bytes())
+        .boxed()
+        .gather(
+            Gatherers.mapConcurrent(
+                PIECES_AT_ONCE,
+                piece ->
+                    Connection.await(client.backupPiece(credential, backup.id(), piece)).bytes()))
         .iterator();
   }
 
