@@ -3,7 +3,6 @@ package latchkey.drill.check;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import latchkey.drill.history.Answer;
 import latchkey.drill.history.Mark;
@@ -99,12 +98,43 @@ final class Credentials {
     return revocation.mayApply(request.when()) ? new Duty.Either(Cause.MARK) : new Duty.Permit();
   }
 
+  /** What the marks on a request's device mean for something that was issued for it then. */
+  Revocation ofDevice(Request request, Span issued) {
+    return marks.onOwner(
+        Revocation.NONE,
+        Mark.Subject.DEVICE,
+        deviceOf(request),
+        issued,
+        savedUs -> cluster.deadlineUs(request, savedUs));
+  }
+
+  /** As {@link #duty}, but a mark explains no denial in a region that cannot have heard of it. */
+  Duty dutyIfHeard(Revocation revocation, Request request) {
+    Duty duty = duty(revocation, request);
+    var sinceSubmitted = new Span(revocation.fromUs(), request.when().toUs());
+    return duty instanceof Duty.Either
+            && cluster.region(request.region()).surelyAlone.contain(sinceSubmitted)
+        ? new Duty.Permit()
+        : duty;
+  }
+
   /** What the locks on a session's principal and device demand of a mint or a look-up. */
   Duty lockDuty(Session session, Request request) {
-    LongUnaryOperator inForceUs = savedUs -> cluster.deadlineUs(request, savedUs);
-    return marks
-        .lockDuty(Mark.Subject.PRINCIPAL, principalOf(session), request.when(), inForceUs)
-        .and(marks.lockDuty(Mark.Subject.DEVICE, deviceOf(session), request.when(), inForceUs));
+    return lockDuty(Mark.Subject.PRINCIPAL, principalOf(session), request)
+        .and(deviceLockDuty(request));
+  }
+
+  Duty deviceLockDuty(Request request) {
+    return lockDuty(Mark.Subject.DEVICE, deviceOf(request), request);
+  }
+
+  private Duty lockDuty(Mark.Subject kind, String name, Request request) {
+    return marks.lockDuty(
+        kind, name, request.when(), savedUs -> cluster.deadlineUs(request, savedUs));
+  }
+
+  private String deviceOf(Request request) {
+    return cluster.run.devices().get(request.device()).name();
   }
 
   Stream<String> describeMarks(Session session) {

@@ -87,8 +87,10 @@ final class NightCheck {
   private void checkAUse(Step step) {
     Span when = Span.of(step.probe());
     boolean isPastTheCeiling = region.surelyStale.contain(when) && !extensions.mayCover(when);
-    weigh(step, isPastTheCeiling ? byItsCut(step).and(NOT_EXTENDED) : byItsCut(step));
-    if (extensions.surelyCover(when)) {
+    Duty marked = byItsDevice(step);
+    Duty duty = byItsCut(step).and(marked);
+    weigh(step, isPastTheCeiling ? duty.and(NOT_EXTENDED) : duty);
+    if (extensions.surelyCover(when) && marked instanceof Duty.Permit) {
       checkServedPastTheCeiling(step);
     }
   }
@@ -136,6 +138,26 @@ final class NightCheck {
             && region.surelyCut.contain(new Span(when.fromUs() - TO_NOTICE, when.toUs()))
         ? new Duty.Permit()
         : OPEN;
+  }
+
+  /** A visit keeps the shell of its first login, and each login follows its mint. */
+  private Duty byItsDevice(Step step) {
+    Credentials credentials = judge.evidence().credentials();
+    Request request = requestOf(step);
+    if (step.ask() == Ask.MINT) {
+      return credentials.deviceLockDuty(request);
+    }
+    List<Step> steps = night.steps();
+    Step login =
+        step.ask() == Ask.LOG_IN
+            ? step
+            : steps.stream()
+                .filter(it -> it.ask() == Ask.LOG_IN && it.signIn() == step.signIn())
+                .filter(it -> it.probe().granted())
+                .findFirst()
+                .orElseThrow();
+    Span minted = Span.of(steps.get(steps.indexOf(login) - 1).probe());
+    return credentials.dutyIfHeard(credentials.ofDevice(request, minted), request);
   }
 
   private boolean isBetweenTwoCurrents(Probe probe) {

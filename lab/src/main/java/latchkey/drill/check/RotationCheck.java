@@ -9,21 +9,24 @@ record RotationCheck(Judge judge, Rotation rotation) {
   private static final Duty ELSEWHERE =
       new Duty.Deny(Cause.RULE, null, "a service's password came from another address");
 
+  private static final Span BEFORE_THE_RUN = new Span(-Times.NEVER, -Times.NEVER);
+
   void check() {
+    Credentials credentials = judge.evidence().credentials();
+    var ofTheOld = new Revocation(rotation.submittedUs(), rotation.savedUs(), Times.NEVER, null);
     for (Rotation.Try it : rotation.tries()) {
-      Span when = Span.of(it.probe());
+      Need need =
+          it.with() == With.OLD_SHELL || it.with() == With.NEW_SHELL ? Need.LINE : Need.RECEIPT;
+      Request request = judge.cluster().request(rotation, Operation.PROBE, need, it.probe());
       Duty duty =
           switch (it.with()) {
             case ANOTHER_ADDRESS -> ELSEWHERE;
             case NEW_PASSWORD, NEW_SHELL -> new Duty.Permit();
-            case OLD_PASSWORD, OLD_SHELL -> toTheOldPassword(when);
+            case OLD_PASSWORD, OLD_SHELL -> credentials.dutyIfHeard(ofTheOld, request);
           };
-      Need need =
-          it.with() == With.OLD_SHELL || it.with() == With.NEW_SHELL ? Need.LINE : Need.RECEIPT;
-      judge.weigh(
-          judge.cluster().request(rotation, Operation.PROBE, need, it.probe()),
-          duty,
-          Revocation.NONE);
+      // A mark on the device retires the names that the service keeps to.
+      Revocation ofItsName = credentials.ofDevice(request, BEFORE_THE_RUN);
+      judge.weigh(request, duty.and(credentials.dutyIfHeard(ofItsName, request)), Revocation.NONE);
     }
     judge
         .findings()
@@ -33,17 +36,6 @@ record RotationCheck(Judge judge, Rotation rotation) {
                 .filter(it -> it.with() == With.OLD_SHELL && Answers.decided(it.probe()))
                 .anyMatch(it -> it.probe().sentUs() >= dueUs()),
             () -> new Example("a password's revocation was never put to the test", List::of));
-  }
-
-  private Duty toTheOldPassword(Span when) {
-    if (when.fromUs() >= dueUs()) {
-      return new Duty.Revoked("a service's password was revoked", rotation.savedUs());
-    }
-    Spans alone = judge.cluster().region(rotation.region()).surelyAlone;
-    return when.toUs() < rotation.submittedUs()
-            || alone.contain(new Span(rotation.submittedUs(), when.toUs()))
-        ? new Duty.Permit()
-        : new Duty.Either(Cause.MARK);
   }
 
   private long dueUs() {

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import latchkey.drill.history.Answer;
+import latchkey.drill.history.Mark;
 import latchkey.drill.history.Night;
 import latchkey.drill.history.Night.Ask;
 import latchkey.drill.history.Night.Step;
@@ -105,10 +106,25 @@ class NightCheckTest {
         .contains(WRONG_DENIAL);
   }
 
+  @Test
+  void aMarkOnTheRouterThatTheCutRegionCannotHaveHeardOfExplainsNoDenial() {
+    var drill = new Script();
+    drill.revoke(Mark.Subject.DEVICE, "ios-0", 23);
+
+    assertThat(violations(drill, repair(30, NO))).contains(WRONG_DENIAL);
+  }
+
   private static List<Check> violations(Step... later) {
-    var steps = new ArrayList<>(List.of(step(Ask.SIGN_IN, "a", 20, YES, ""), repair(21, YES)));
+    return violations(new Script(), later);
+  }
+
+  private static List<Check> violations(Script drill, Step... later) {
+    var steps = new ArrayList<Step>();
+    for (Ask ask : List.of(Ask.SIGN_IN, Ask.MINT, Ask.LOG_IN, Ask.REPAIR)) {
+      steps.add(step(ask, "a", 20 + 0.1 * steps.size(), YES, ""));
+    }
     steps.addAll(List.of(later));
-    var drill = new Script().ceiling(30);
+    drill.ceiling(30);
     drill.cut(0, 10, 100);
     drill.cut(0, 120, 140);
     drill.add(new Night(0, 0, steps));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import latchkey.drill.history.Answer;
+import latchkey.drill.history.Mark;
 import latchkey.drill.history.Probe;
 import latchkey.drill.history.Rotation;
 import latchkey.drill.history.Rotation.With;
@@ -54,6 +55,16 @@ class RotationCheckTest {
 
     assertThat(after(killed, With.OLD_SHELL, 14, Answer.UNREACHED).violations()).isEmpty();
     assertThat(after(cut, With.OLD_SHELL, 14, Answer.NO).violations()).contains(Check.WRONG_DENIAL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, NO, WRONG_DENIAL", "6, NO,", "6, YES,", "8, NO,", "8, YES, P6"})
+  void aMarkOnItsDeviceEndsEvenTheNewPasswordsShell(double at, Answer answer, Check broken) {
+    var drill = new Script();
+    drill.revoke(Mark.Subject.DEVICE, "nxos-0", 5);
+
+    assertThat(after(drill, With.NEW_SHELL, at, answer).violations())
+        .matches(it -> broken == null ? it.isEmpty() : it.contains(broken));
   }
 
   private static Script after(Script drill, With with, double at, Answer answer) {
