@@ -440,10 +440,68 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
         ("feed/Retiring", ".ending(isADevice", ".retiring(isADevice")
     ],
     "a-new-record-inherits-nothing": [("model/names/Retirements", "change.follow(edited);", "")],
+    "an-emergency-outlasts-the-heal": [
+        (
+            "server/lease/EmergencyLease",
+            "case CURRENT -> throw new Refused(Refusal.NOT_CUT);",
+            "case CURRENT -> standing;",
+        ),
+        (
+            "server/lease/EmergencyLease",
+            "return hasHealedSince(emergency.atMs())",
+            "return hasHealedSince(emergency.atMs() + 5000)",
+        ),
+    ],
+    "a-healed-emergency-is-never-decided": [
+        (
+            "server/lease/EmergencyLease",
+            "throw new Refused(Refusal.NOT_CUT);",
+            "throw new Refused(Refusal.NO_LEASE);",
+        )
+    ],
+    "a-healed-emergency-shell-gets-silence": [
+        (
+            "server/decide/Authorizer",
+            "return authorize(asker, command, false);",
+            "return asker.line().isForAnEmergency() && core.lease.standing() == latchkey.model.Standing.CURRENT ? new CompletableFuture<>() : authorize(asker, command, false);",
+        )
+    ],
+    "an-extensions-second-is-the-next-ones-first": [
+        (
+            "store/witness/KeptExtension",
+            "request.by().principal()), Optional.empty());",
+            'request.by().principal()), Optional.of(new Request(request.by(), "", request.forMs(), nowMs)));',
+        )
+    ],
+    "a-wrong-address-is-never-decided": [
+        (
+            "server/login/ServiceLogins",
+            "return why.undecided() ?",
+            "return why.undecided() || why == Refusal.WRONG_ADDRESS ?",
+        ),
+        (
+            "server/login/ServiceLogins",
+            "failedFuture(new Refused(why))",
+            "failedFuture(new Refused(Refusal.NO_STORE))",
+        ),
+    ],
+    "a-revoked-services-shell-gets-silence": [
+        (
+            "server/decide/Authorizer",
+            "return authorize(asker, command, false);",
+            'return authorize(asker, command, false).thenCompose(it -> it instanceof Authorization.Deny && asker.line().user().equals("poller") ? new CompletableFuture<>() : CompletableFuture.completedFuture(it));',
+        )
+    ],
 }
 
 # These need a record, a delay or a fault that the random runs seldom or never have.
 SCENARIOS = {
+    "an-emergency-outlasts-the-heal": "EmergencyRunsTest",
+    "a-healed-emergency-is-never-decided": "EmergencyRunsTest",
+    "a-healed-emergency-shell-gets-silence": "EmergencyRunsTest",
+    "an-extensions-second-is-the-next-ones-first": "EmergencyRunsTest",
+    "a-wrong-address-is-never-decided": "EmergencyRunsTest",
+    "a-revoked-services-shell-gets-silence": "EmergencyRunsTest",
     "a-dead-server-goes-on-watching": "DepositsTest",
     "only-watchers-take-deposits": "DepositsTest",
     "a-prebuilt-view-fits-any-delta": "feed.PrebuilderTest",
