@@ -38,3 +38,25 @@ So nothing on the way to the close may wait for another thread, load a class or 
 - A worker that is deep in a cold request closes its connections late. So at 2% a few commands of the first moment still meet silence.
 - A stop of over 3 s that comes with no warning is a pause, and nothing can be done within it.
 - The servers of a crowd lower their own priority, so they are left out.
+
+## The script with one server, measured
+
+It still exits 1. We measured a server's threads while a revoked shell asked 60 times a second, on two CPUs of a busy virtual machine. Each cell is one run of 480 commands. "Warm" is after 30,000 more.
+
+| Share of a CPU | Cold | Warm |
+|---|---|---|
+| No limit | All in time, with 159 ms of CPU a second | All in time, with 114 ms |
+| 10% | All in time | |
+| 5% | All in time | All in time |
+| 2%, which is 20 ms a second | **6 in time** | **427 in time**, and 53 late |
+| With no commands, and no limit | 14 ms a second | 6.6 ms |
+
+With no limit, a warm server's 114 ms are 52 on its loop, which asks the shard, 33 for the audit record, and 26 on the device threads. Under a limit it works in batches, and needs far less for each command.
+
+The script starves a server that is seconds old. Its idle work, part of it the compiler's, then takes 14 of the 20 ms. That leaves 0.1 ms for each command, and the device threads alone took 0.17 ms at a share of 5%.
+
+**So no design passes at every share, and this one fails between 5% and 2%.** A process that gets less CPU than its answers need must be late, silent or refuse, and a device with a fallback and no other server runs the command in all three cases.
+We do not claim that 2% is beyond every design. A server that was compiled ahead of time, cached its denials and dropped their audit records might pass. But a cached denial would refuse the next good login on that line, and the threshold would only move. Two servers on each device, and no fallback, remove the case.
+
+The script with two servers failed one run of three: 38 of 900 commands met silence, while other work shared its CPUs. Its lab's logs were not kept. In the other two the port closed after 1.0 s, and the slowest command reached the second server after 1.2 s.
+The lab's limiter makes a process pay back an overrun, so a limiter that is 60 ms late stops it for 3 s. That would explain the failure, but is not proven. Closing accepted connections from the watching thread would have gained only 0.2 s in those runs, and was not built.
