@@ -244,7 +244,10 @@ public enum Feature {
   LAST_ROUNDS(7),
 
   /** A late witness's outline also denies restored devices and grants that it has yet to see. */
-  UNSEEN_RECORDS(7);
+  UNSEEN_RECORDS(7),
+
+  /** What removed names leave is kept as bytes, and so has another order in an image. */
+  FLAT_TABLES(7);
 
   private final int level;
 

@@ -285,16 +285,17 @@ public final class Image {
               .done()
               .with(Lineages.of(lineages, vacated, former).with(FormerKeys.NONE.with(lostKeys)));
       return new View(
-          index,
-          level,
-          level >= PACKED_SINCE ? withPieces(estate) : estate,
-          marks,
-          staged,
-          head.chain(),
-          new Growths(head.growths(), new Drains(head.drains())),
-          LostHistory.NONE.with(lostAddresses, kept.indexes()).withPassed(kept.passed()),
-          Retirements.of(era.begunAt(), era.era(), retiredPrincipals, retiredDevices, tenures)
-              .salted(era.salt()));
+              index,
+              level,
+              level >= PACKED_SINCE ? withPieces(estate) : estate,
+              marks,
+              staged,
+              head.chain(),
+              new Growths(head.growths(), new Drains(head.drains())),
+              LostHistory.NONE.with(lostAddresses, kept.indexes()).withPassed(kept.passed()),
+              Retirements.of(era.begunAt(), era.era(), retiredPrincipals, retiredDevices, tenures)
+                  .salted(era.salt()))
+          .flattened();
     }
 
     private Estate withPieces(Estate rest) {

@@ -16,8 +16,10 @@ import latchkey.model.estate.Device;
 import latchkey.model.estate.Edit;
 import latchkey.model.estate.Estate;
 import latchkey.model.estate.EstateEditor;
+import latchkey.model.estate.FormerKeys;
 import latchkey.model.estate.Lineages;
 import latchkey.model.estate.Principal;
+import latchkey.model.estate.Tenures;
 import latchkey.model.layout.Drains;
 import latchkey.model.layout.Growth;
 import latchkey.model.layout.Growths;
@@ -205,7 +207,43 @@ public record View(
         delta instanceof Delta.Lost more ? lost.with(more.addresses(), more.kept()) : lost;
     Retirements retired =
         step.view().hasNames() ? Retiring.after(this, delta, step) : Retirements.NONE;
-    return new Step(step.view().with(next, nextLost, retired), step.marks(), step.editedDevices());
+    View whole = step.view().with(next, nextLost, retired).flattened();
+    return new Step(whole, step.marks(), step.editedDevices());
+  }
+
+  /** With each table that grows for good as a flat one, if this level has those. */
+  View flattened() {
+    Lineages lineages = estate.lineages();
+    // Some changes begin one of these afresh.
+    if (!Feature.FLAT_TABLES.isOnAt(level)
+        || (lineages.byName().isFlat()
+            && lineages.keys().byAddress().isFlat()
+            && marks.standings().isFlat()
+            && retirements.principals().isFlat())) {
+      return this;
+    }
+    Tenures tenures = retirements.tenures();
+    return new View(
+        index,
+        level,
+        estate.with(
+            new Lineages(
+                lineages.byName().flattened(),
+                lineages.vacated().flattened(),
+                lineages.former().flattened(),
+                new FormerKeys(lineages.keys().byAddress().flattened()))),
+        new Marks(marks.horizon(), marks.standings().flattened(), marks.credentials()),
+        staged,
+        chain,
+        growths,
+        lost,
+        new Retirements(
+            retirements.begunAt(),
+            retirements.era(),
+            retirements.principals().flattened(),
+            retirements.devices().flattened(),
+            Tenures.of(tenures.byPrefix().flattened(), tenures.summary()),
+            retirements.salt()));
   }
 
   private Step ofEstateAndMarks(Delta delta, Drafts drafts) {

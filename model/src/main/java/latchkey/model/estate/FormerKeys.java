@@ -19,7 +19,7 @@ import latchkey.wire.Bytes;
 public record FormerKeys(Table<Prefix, Lost> byAddress) {
   public static final Packing<Prefix, Lost> BY_ADDRESS = Packing.flat(Lost.class, Lost::address);
 
-  public static final FormerKeys NONE = new FormerKeys(Table.flat(BY_ADDRESS));
+  public static final FormerKeys NONE = new FormerKeys(Table.empty(BY_ADDRESS));
 
   private static final int MAX_OF_AN_ADDRESS = 8;
 

@@ -56,7 +56,8 @@ public record Lineages(
   public static final Packing<String, Lineage> FORMER = Packing.flat(Lineage.class, Lineage::id);
 
   public static final Lineages NONE =
-      new Lineages(Table.flat(BY_NAME), Table.flat(VACATED), Table.flat(FORMER), FormerKeys.NONE);
+      new Lineages(
+          Table.empty(BY_NAME), Table.empty(VACATED), Table.empty(FORMER), FormerKeys.NONE);
 
   public static Lineages of(
       Collection<Lineage> lineages,

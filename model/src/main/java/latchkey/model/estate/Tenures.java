@@ -21,7 +21,7 @@ public final class Tenures {
           Tenure::prefix,
           it -> it.leftBy().map(left -> left.names().name().hashCode()).orElse(0));
 
-  public static final Tenures NONE = new Tenures(Table.flat(BY_PREFIX), new int[0], false);
+  public static final Tenures NONE = new Tenures(Table.empty(BY_PREFIX), new int[0], false);
 
   private final Table<Prefix, Tenure> byPrefix;
 

@@ -25,7 +25,7 @@ public record Marks(long horizon, Table<String, Standing> standings, Fingerprint
   public static final Packing<String, Standing> STANDINGS =
       Packing.flat(Standing.class, Standing::subjectId, it -> it.sort().trait);
 
-  public static final Marks NONE = new Marks(0, Table.flat(STANDINGS), Fingerprints.EMPTY);
+  public static final Marks NONE = new Marks(0, Table.empty(STANDINGS), Fingerprints.EMPTY);
 
   /** What a walk through the standings looks for. */
   public enum Sort {

@@ -42,7 +42,7 @@ public record Retirements(
 
   public static final Retirements NONE =
       new Retirements(
-          0, Retirement.NONE, Table.flat(BY_NAME), Table.flat(BY_NAME), Tenures.NONE, Salt.NONE);
+          0, Retirement.NONE, Table.empty(BY_NAME), Table.empty(BY_NAME), Tenures.NONE, Salt.NONE);
 
   public static Retirements of(
       long begunAt,

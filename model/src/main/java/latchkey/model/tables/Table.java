@@ -1,5 +1,7 @@
 package latchkey.model.tables;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -30,11 +32,16 @@ public final class Table<K, V> {
 
   private final Map<K, V>[] buckets;
 
-  /** Null unless the table is flat. */
+  /** Null unless the table may become flat. */
+  private final @Nullable Packing<K, V> packing;
+
+  /** Null until it has. */
   private final @Nullable TablePages<K, V> pages;
 
-  private Table(Map<K, V>[] buckets, @Nullable TablePages<K, V> pages) {
+  private Table(
+      Map<K, V>[] buckets, @Nullable Packing<K, V> packing, @Nullable TablePages<K, V> pages) {
     this.buckets = buckets;
+    this.packing = packing;
     this.pages = pages;
   }
 
@@ -42,7 +49,7 @@ public final class Table<K, V> {
   private static Table<?, ?> withNothing() {
     var buckets = new Map[BUCKETS];
     Arrays.fill(buckets, Map.of());
-    return new Table<>(buckets, null);
+    return new Table<>(buckets, null, null);
   }
 
   @SuppressWarnings("unchecked")
@@ -50,10 +57,26 @@ public final class Table<K, V> {
     return (Table<K, V>) EMPTY;
   }
 
-  /** One whose copies are all {@link Packing#flat}. */
-  public static <K, V> Table<K, V> flat(Packing<K, V> packing) {
+  /** One that has traits, and can be {@link #flattened}. */
+  public static <K, V> Table<K, V> empty(Packing<K, V> packing) {
     assert packing.isFlat();
-    return new Table<>(Table.<K, V>empty().buckets, new TablePages<>(packing, Level.NEWEST));
+    return new Table<>(Table.<K, V>empty().buckets, packing, null);
+  }
+
+  public boolean isFlat() {
+    return pages != null;
+  }
+
+  /** The same entries, in a table whose copies are all {@link Packing#flat}. */
+  public Table<K, V> flattened() {
+    if (isFlat()) {
+      return this;
+    }
+    var flat = new TablePages<>(requireNonNull(packing), Level.NEWEST);
+    Map<K, V>[] packed = buckets.clone();
+    Arrays.setAll(
+        packed, at -> buckets[at] instanceof HashMap ? flat.packedMap(buckets[at]) : buckets[at]);
+    return new Table<>(packed, packing, flat);
   }
 
   public @Nullable V get(K key) {
@@ -73,19 +96,30 @@ public final class Table<K, V> {
     return Stream.of(buckets).flatMap(bucket -> bucket.values().stream());
   }
 
-  /** Those values of a flat table that have such a trait. The others are seldom decoded. */
+  /** The values that have such a trait. Others that are packed are seldom decoded. */
   public Stream<V> valuesWhere(IntPredicate trait) {
-    return packedBuckets().flatMap(bucket -> bucket.valuesWhere(trait));
+    return Stream.of(buckets)
+        .filter(bucket -> !bucket.isEmpty())
+        .flatMap(
+            bucket ->
+                bucket instanceof PackedMap<K, V> packed
+                    ? packed.valuesWhere(trait)
+                    : bucket.values().stream().filter(it -> trait.test(traitOf(it))));
   }
 
-  /** That of each value of a flat table. */
+  /** That of each value. */
   public IntStream traits() {
-    return packedBuckets().flatMapToInt(bucket -> IntStream.of(bucket.traits()));
+    return Stream.of(buckets)
+        .filter(bucket -> !bucket.isEmpty())
+        .flatMapToInt(
+            bucket ->
+                bucket instanceof PackedMap<K, V> packed
+                    ? IntStream.of(packed.traits())
+                    : bucket.values().stream().mapToInt(this::traitOf));
   }
 
-  private Stream<PackedMap<K, V>> packedBuckets() {
-    assert pages != null;
-    return Stream.of(buckets).filter(it -> !it.isEmpty()).map(it -> (PackedMap<K, V>) it);
+  private int traitOf(V value) {
+    return requireNonNull(requireNonNull(packing).traitOf()).applyAsInt(value);
   }
 
   /** Every value, in groups that are the same for equal tables. Nobody may change them. */
@@ -167,7 +201,7 @@ public final class Table<K, V> {
         unpacked.forEach((bucket, edits) -> replace(bucket, pages.edited(edited[bucket], edits)));
         unpacked.clear();
       }
-      return edited == buckets ? Table.this : new Table<>(edited.clone(), pages);
+      return edited == buckets ? Table.this : new Table<>(edited.clone(), packing, pages);
     }
 
     private @Nullable V note(K key, Optional<V> value) {

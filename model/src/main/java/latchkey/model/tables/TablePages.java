@@ -153,7 +153,7 @@ public record TablePages<K, V>(Packing<K, V> packing, int level) {
     return packedMap(bucket).packed();
   }
 
-  private PackedMap<K, V> packedMap(Map<K, V> bucket) {
+  PackedMap<K, V> packedMap(Map<K, V> bucket) {
     return bucket instanceof PackedMap<K, V> map && map.level == level
         ? map
         : new PackedMap<>(

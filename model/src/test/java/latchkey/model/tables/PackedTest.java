@@ -111,7 +111,7 @@ class PackedTest {
     var random = new Random(3);
     var wanted = new HashMap<String, Item>();
     Table<String, Item> edited =
-        flat ? Table.flat(Packing.flat(Item.class, Item::key)) : Table.empty();
+        flat ? Table.empty(Packing.flat(Item.class, Item::key)).flattened() : Table.empty();
     Table<String, Item> copy = Table.empty();
     Table<String, Item> copyOfTheCopy = Table.empty();
     for (int round = 0; round < 200; round++) {
@@ -142,7 +142,8 @@ class PackedTest {
 
   @Test
   void aFlatTableDecodesOnlyWhatAnEditOrAChoiceNeeds() {
-    var filling = Table.flat(Packing.flat(Item.class, Item::key, Item::version)).edit();
+    var filling =
+        Table.empty(Packing.flat(Item.class, Item::key, Item::version)).flattened().edit();
     KEYS.forEach(key -> filling.put(key, new Item(key, key.equals("key-7") ? 1 : 0)));
     Table<String, Item> table = filling.done();
     assertThat(table.traits().sum()).isOne();
@@ -161,7 +162,7 @@ class PackedTest {
     Packing<Prefix, Prefix> packing = Packing.flat(Prefix.class, it -> it);
     var pages = new TablePages<>(packing, Level.NEWEST);
     var random = new Random(5);
-    Table<Prefix, Prefix> flat = Table.flat(packing);
+    Table<Prefix, Prefix> flat = Table.empty(packing).flattened();
     Table<Prefix, Prefix> plain = Table.empty();
     for (int round = 0; round < 8; round++) {
       var editors = List.of(flat.edit(), plain.edit());
