@@ -77,12 +77,14 @@ class CrowdLayout:
 
 
 class CrowdMachine(machines.Machine):
+    layout: Any
+
     def __init__(self, options: argparse.Namespace) -> None:
         self.kit, self.number = options.kit.resolve(), options.number
         self.data, self.work = options.data / "run", options.work
         self.launcher = self.work / "release/latchkey"
-        self.places = CrowdLayout(self.kit / "layout.json")
-        self.names = [name for name, at in self.places.machine.items() if at == self.number]
+        self.layout = CrowdLayout(self.kit / "layout.json")
+        self.names = [name for name, at in self.layout.machine.items() if at == self.number]
 
     def weigh(self) -> None:
         """Keeps every CPU busy, and prints their speed and what the machine's host withholds."""
@@ -95,7 +97,7 @@ class CrowdMachine(machines.Machine):
     def pack(self) -> None:
         """Beforehand, with a rehearsed release in WORK/release: makes the kit's two archives."""
         shutil.rmtree(self.work / "cluster", ignore_errors=True)
-        (self.work / "topology.json").write_text(self.places.topology())
+        (self.work / "topology.json").write_text(self.layout.topology())
         self.latchkey("init", "topology.json", "--dir", "cluster")
         for names in (["release"], ["cluster", "topology.json"]):
             archive = self.kit / f"{names[0]}.tar.zst"
@@ -111,10 +113,10 @@ class CrowdMachine(machines.Machine):
 
     def prepare(self, workload: str, seed: str) -> None:
         """Prepares this machine's part of the load. Returns when that is ready."""
-        if self.number not in self.places.load:
+        if self.number not in self.layout.load:
             return
         self.copy(0, "lab.json", "lab.json")
-        part = f"{self.places.load.index(self.number) + 1}/{len(self.places.load)}"
+        part = f"{self.layout.load.index(self.number) + 1}/{len(self.layout.load)}"
         (self.work / "start").write_text("")
         (self.work / "load.log").write_text("")
         drill = f"{self.launcher} drill {self.kit / workload} --seed {seed} --cluster lab.json"
@@ -149,10 +151,10 @@ class CrowdMachine(machines.Machine):
         """On machine 0: collects the histories and faults. Give a cut of the west's four times."""
         (self.work / folder).mkdir(exist_ok=True)
         with ThreadPoolExecutor(4) as pool:
-            jobs = [(at, "history", f"{folder}/{at}.history") for at in self.places.load]
+            jobs = [(at, "history", f"{folder}/{at}.history") for at in self.layout.load]
             list(pool.map(lambda job: self.copy(*job), jobs))
         parts = defaultdict(list)
-        for machine in {0, *self.places.machine.values()}:
+        for machine in {0, *self.layout.machine.values()}:
             for fault in json_lines(self.copy(machine, "faults", "faults")):
                 parts[fault.pop("number")].append(fault)
         faults = [machines.span(it, CLOCKS_DIFFER_S) for it in parts.values()]
@@ -168,7 +170,7 @@ class CrowdMachine(machines.Machine):
 
     def table(self, folder: str) -> None:
         """Prints where each storm's time went, from FOLDER/NUMBER, a copy of each WORK."""
-        crowd = {at for name, at in self.places.machine.items() if name.startswith("west-server")}
+        crowd = {at for name, at in self.layout.machine.items() if name.startswith("west-server")}
         works = {at: Path(folder, str(at)) for at in crowd}
         storms: dict[int, list[tuple[int, str, Json]]] = defaultdict(list)
         for at in crowd:
@@ -191,8 +193,8 @@ class CrowdMachine(machines.Machine):
 
     def usage(self, folder: str, begin: str | float, end: str | float) -> None:
         """Prints what each kind of machine did between two Unix times. FOLDER is as for table."""
-        groups = defaultdict(set, load=set(self.places.load))
-        for name, at in self.places.machine.items():
+        groups = defaultdict(set, load=set(self.layout.load))
+        for name, at in self.layout.machine.items():
             groups[name if name.startswith("west-store") else name.rstrip("-0123456789")].add(at)
         for group, numbers in sorted(groups.items()):
             works = [Path(folder, str(number)) for number in numbers]

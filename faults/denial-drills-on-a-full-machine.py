@@ -13,6 +13,7 @@ DRILLS = {
     "restart-storm": "restart-storm.json --seed 90914",
     "crowd-storm": "crowd-storm.json --servers 300,2,2 --seed 90913",
     "storm": "restart-storm.json --scale 0.1 --servers 300,2,2 --seed 196507216",
+    "import": "import.json --servers 100,2,2",
     "half-failures": "half-failures.json --seed 550054694",
 }
 
