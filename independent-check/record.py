@@ -54,6 +54,7 @@ class Call:
     radius: bool = False
     attributes: str = ""  # a digest of those of an Access-Accept
     listens: bool = False  # for a redemption: its Disconnect-Requests are recorded
+    detail: str = ""  # the words with which a change was turned down
     feature: str = ""  # emergency, service, key, revert or proof, whose own rules judge it
     flaw: str = ""  # what its sender got wrong on purpose
     expires: float = 0  # when the password or key that it rests on does, or 0 for never

@@ -61,7 +61,8 @@ def _calls(burst: list[Call]) -> Iterator[str]:
         what = (
             f"{len(calls)} {op.strip()} at {server}: {answer} {reason!r} in up to {longest:.2f} s"
         )
-        yield f"  call   {what}, first {first.user} on {first.device} at {_clock(first.sent)}"
+        about = first.detail or f"{first.user} on {first.device}"
+        yield f"  call   {what}, first at {_clock(first.sent)}: {about}"
 
 
 def _faults(history: History, start: float, end: float) -> Iterator[str]:
@@ -76,8 +77,9 @@ def _cpus(samples: list[dict], start: float, end: float) -> str:
     if not near:
         return "  cpus   not sampled"
     busy, stolen = (sum(each[key] for each in near) / len(near) for key in ("busy", "stolen"))
-    late = max(each["late"] for each in near)
-    return f"  cpus   {busy:.0%} busy, {stolen:.0%} stolen, a timer was up to {late:.2f} s late"
+    busiest, late = (max(each[key] for each in near) for key in ("busy", "late"))
+    shares = f"{busy:.0%} busy and at most {busiest:.0%}, {stolen:.0%} stolen"
+    return f"  cpus   {shares}, a timer was up to {late:.2f} s late"
 
 
 def _states(history: History, servers: set[str], start: float, end: float) -> list[str]:

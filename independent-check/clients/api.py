@@ -220,7 +220,7 @@ class Api:
             if (status, reply.get("outcome")) not in outcomes:
                 raise Garbled(f"{status} {reply}")
             call.answer = outcomes[status, reply.get("outcome")]
-            call.reason = reply.get("code", "")
+            call.reason, call.detail = reply.get("code", ""), reply.get("detail", "")
             call.index = reply.get("index") or 0
         return call
 
