@@ -17,6 +17,7 @@ import json
 import math
 import os
 import random
+import re
 import secrets
 import shutil
 import subprocess
@@ -28,6 +29,7 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any
 
+import logins
 import machines
 from machines import REGIONS
 
@@ -146,6 +148,40 @@ class CrowdMachine(machines.Machine):
                 self.hit(number, fault, start, [directory])
             elif fault["do"] == "import" and self.number == 0:
                 self.import_devices(number, fault, start)
+
+    def flood(self, count: str) -> None:
+        """On machine 0: revokes so many tokens that were never issued, through three servers.
+
+        A drill's own flood also hits live logins, and then probes each of them on every server.
+        """
+        lab = json.loads((self.work / "cluster/lab.json").read_text())
+        owners, devices = lab["engineers"] + lab["jobs"], lab["devices"]
+        batches = iter(range(int(count) // logins.MARKS_PER_REQUEST))
+
+        def mark() -> Json:
+            names = (random.choice(owners)["name"], random.choice(devices)["name"])
+            return {"kind": "revoke", "token": ":".join(("token", secrets.token_hex(8), *names))}
+
+        def write(server: Json) -> int:
+            api, retries = logins.Api(lab, server), 0
+            admin = api.sign_in(lab["admin_key"])
+            for _ in batches:
+                marks = [mark() for _ in range(logins.MARKS_PER_REQUEST)]
+                body = {"request_id": secrets.token_hex(16), "marks": marks}
+                while True:
+                    try:
+                        api.post("/v1/marks", body, admin)
+                        break
+                    except RuntimeError as refusal:
+                        if not re.search("overloaded|unknown_outcome", str(refusal)):
+                            raise
+                        retries += 1
+            return retries
+
+        began = time.time()
+        with ThreadPoolExecutor() as pool:
+            retries = sum(pool.map(write, lab["regions"][1]["servers"][:3]))
+        print(f"{count} marks from {began:.1f} took {time.time() - began:.1f} s, {retries} retries")
 
     def collect(self, folder: str, *cut: str) -> None:
         """On machine 0: collects the histories and faults. Give a cut of the west's four times."""
@@ -326,5 +362,5 @@ def usage_of(works: list[Path], begin: float, end: float) -> str:
 
 if __name__ == "__main__":
     machines.main(
-        CrowdMachine, "weigh pack install fill prepare play collect table usage stop", __doc__
+        CrowdMachine, "weigh pack install fill prepare play flood collect table usage stop", __doc__
     )
