@@ -46,6 +46,21 @@ A RADIUS secret is not kept as a `second_secret`: that one would then work for T
 
 Jazzer ran 342,000 inputs through the three readers and the server's own checks, with no finding. Of 67 variants of a device table, one read differently without a word: a no-break space made a second group. Of 26 of a `tac_plus.conf`, lone carriage returns turned the file into one comment. Both are fixed.
 
+## Files that nobody had tuned to
+
+| Public files | Result |
+|---|---|
+| 14 `tac_plus.conf`, from as many repositories | 10 imported. The other four were refused with their line, and tac_plus F4.0.4.28 refuses them too: two name a group that does not exist, one has `...` as a line, and one a shell's prompt |
+| 10 of ISE's tables of devices and groups, from one repository | All were read. Only one has devices, and all four came through |
+
+**The CSV of command sets is still a guess.** We searched Cisco's pages and public code for its headings and its cells, and found no export. The stored part of Cisco's article on it ends before the format. The manual now says to prefer JSON, whose shape matches Cisco's own Ansible and Terraform documents.
+
+Since the format is a guess, we asked what a wrong guess would do, and found two ways to permit more. `DenyAlways` with no separator in it, or any line after a separator that we had not thought of, became part of the arguments of the line before. The first is now read, and the second is an error.
+
+A public tool that says that it was checked against ISE 3.5 agrees with our reading: each argument is matched whole, by position, ignoring case, and Deny Always wins wherever it stands. It differs in one point. An expression that matches the empty text also matches a command that lacks the word, so `deny clear counters [a-z]*` stops a bare `clear counters`. Our rule needed a word there, and so permitted more. Fixed for denies. We keep reading a deny widely, since one tool's word is no proof.
+
+We also saved 16 kinds of file in the ways that people and spreadsheets do, 490 variants in all: the five kinds of import, policy, platforms, inventory, topology, a server's configuration, the LDAP file, Kafka's properties, keys, secrets and the authority. None was misread. One was wrongly refused, a pasted `ca.pem` with spaces at the ends of its lines. Fixed for clients.
+
 ## `deny_always` makes the policy non-monotonic
 
 Until now a new grant or a joined group could only give. Five places relied on that.
