@@ -53,3 +53,46 @@ In a [round under load](c-outside-check-of-0.7.0.md), two servers were starved. 
 - In the second run, all that grew was kept for a device or user at its first request, or was the feed's backlog, which is bounded. A server's byte arrays also swing by about 2 MB between samples, which was not traced.
   The third run was changed after that miss to tell a cost for each name from a cost for each request, and the limit stayed. **It has not been run for 30 minutes.**
 - No answer was wrong. The second run lost one connection that the script had opened and left silent for over 10 s.
+
+### The full soak, run again
+
+At 202a621c, with [flat tables](removed-names-as-bytes.md), the third kind ran for its 30 minutes on two CPUs, which at times also ran a compiler. It sent 1.75 million commands and 1.88 million records for 6,300 jobs and 7,560 devices. No answer was wrong.
+**It exited 1: 14 of 15 heaps were level within 2 MB, and one server's grew by 3.4 MB.**
+
+| Live heap in MB, at minute | 3 | 6 | 9 | 12 | 15 | 18 | 21 | 24 | 27 | 30 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| West's server | 41.1 | 42.5 | 44.4 | 46.2 | **43.6** | 45.5 | 47.1 | **44.6** | 45.8 | 47.0 |
+| East's server | 35.6 | 37.8 | 40.1 | **38.7** | 40.2 | 42.2 | **39.9** | 41.8 | 43.5 | **41.1** |
+| A store member | 38.3 | 38.4 | 38.8 | 39.2 | 39.3 | 39.6 | 39.7 | 39.9 | 39.8 | 40.2 |
+| A directory member | 33.4 | 33.4 | 33.6 | 33.7 | 33.9 | 34.1 | 34.3 | 34.5 | 34.7 | 34.9 |
+
+- Each server's heap is a sawtooth, which drops every 9 minutes. The west's was at a trough in minute 15 and at a peak in minute 30, and 2.4 MB of its growth is byte arrays. From peak to peak it went from 47.1 to 47.0.
+  By reading, that is `StreamPacker.frames`: the compressed audit file stays in memory until it rotates, up to 16 MB. A lab rotates at 64 MiB, which is 9 minutes of these records. No heap dump has confirmed it.
+- Every process also grew by about 1 MB in the second half. In members that is the feed's backlog and the remembered changes, and in servers the line cache. Each has a bound, which 30 minutes do not reach.
+- We left the script's limit alone. A fair test would compare the same phase of two rotations.
+- A first start failed in its set-up, when an admin's sign-in was refused while the estate was being applied on those two CPUs. The script did not keep the reason.
+- With `--remove`, 5 minutes on crowded CPUs made only 96 changes, and exited 1 as well. That is a warm-up and no measurement. A removed name still costs 100 to 255 bytes for good, so that mode cannot end level.
+
+## The scripts, run again on the later build
+
+Each ran once on four CPUs, most beside a build or unit tests. The build was b4d56d84, or 202a621c where marked with a star.
+
+| Bug | Script | Exit | Note |
+|---|---|--:|---|
+| K201 | `crash-distinct-commands-fill-the-servers-heap long` | 0 | |
+| K202 | `revocation-hung-disk-stops-the-whole-jvm` | 0 | 1,498 denials in 20 s, with the shipped flags |
+| K203 | `crash-directory-member-never-catches-up-on-a-thin-link` | 0 | |
+| K205 | `permit-and-secret-known-issues-in-plain-use` | 0 | |
+| K206 | `loss-radius-burst-is-dropped-unseen` | 0 | Under the kernel's usual cap, one burst of three lost 170 of 3,000 packets, and the server said so |
+| K207 | `audit-text-that-is-not-utf-8-is-lost` | 0 | |
+| K208* | `revocation-starved-server-is-silent-to-a-revoked-shell` | **1** | 6 of 480 denials in time. It [passes at 5% of a CPU](bugs/k208-a-starved-server-keeps-its-devices.md#the-script-with-one-server-measured). The script with two servers failed once in three |
+| K211 | `denial-changes-are-late-without-nettys-native-library` | 0 | |
+| K212 | `report-crowds-heal-gives-a-sign-in-name-as-standing`, `report-drill-calls-a-sign-in-name-retired` | 0, 0 | |
+| K214* | `overload-role-requests-recompile-every-role` | 0 | p99 100 ms, and 110 in the control |
+| K215* | `cost-slower-disk-spaces-out-a-lone-shells-records` | 0 | 1.4 ms, and 13.4 with syncs 10 ms slower |
+| K216 | `denial-status-server-misleads-a-radius-balancer`, `denial-readyz-refuses-head` | 0, 0 | |
+| K217 | `denial-one-clash-refuses-a-whole-netbox-export` | 0 | |
+| K218 | `denial-kafka-config-providers-stop-the-server`, `cost-kafka-topic-with-many-partitions` | 0, 0 | |
+| K219 | `denial-from-addresses-misses-an-address-with-more-after-it`, `report-padded-packet-is-blamed-on-the-key` | 0, 0 | |
+
+K204, K209, K213 and K221 to K223 have no script. Their tests are in the first table, and K222's last item, known issue 58, is now fixed. That fix changed only the API's reply, and has no case in the browser.
