@@ -180,16 +180,21 @@ class HealsTest {
   @InWorlds
   void aRegionThatIsSlowToReconnectDeniesARevokedShellInTime(long seed) {
     var world = World.threeRegions(seed);
-    var shell = world.region(WEST).logIn(BOB, Population.ROUTER);
-    world.cutOff(WEST);
-    world.runFor(ofSeconds(10));
-    LateRegionTest.floodOfStrangers(world);
-    assertThat(world.region(EAST).revoke(BOB)).isEqualTo(SAVED);
-    assertThat(shell.run("show version")).isEqualTo(PERMITTED);
+    var shell = revokeBehindAFloodAndHealSlowly(world);
 
-    healWithHandshakesOf(world, RECONNECT_MS - 1500);
-    slowTheLinksOfWest(world);
     world.runFor(ofSeconds(10));
+
+    assertThat(shell.run("show version")).isEqualTo(Outcome.NO_LEASE);
+  }
+
+  @InWorlds
+  void evenIfItsWitnessChangesLeaderMeanwhile(long seed) {
+    var world = World.threeRegions(seed);
+    var shell = revokeBehindAFloodAndHealSlowly(world);
+
+    world.runFor(ofSeconds(4));
+    world.leaderOf(world.witness(WEST)).kill();
+    world.runFor(ofSeconds(6));
 
     assertThat(shell.run("show version")).isEqualTo(Outcome.NO_LEASE);
   }
@@ -207,6 +212,19 @@ class HealsTest {
       world.runFor(ofMillis(250));
       assertThat(shell.run("show version")).isEqualTo(PERMITTED);
     }
+  }
+
+  private static Shell revokeBehindAFloodAndHealSlowly(World world) {
+    var shell = world.region(WEST).logIn(BOB, Population.ROUTER);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(10));
+    LateRegionTest.floodOfStrangers(world);
+    assertThat(world.region(EAST).revoke(BOB)).isEqualTo(SAVED);
+    assertThat(shell.run("show version")).isEqualTo(PERMITTED);
+
+    healWithHandshakesOf(world, RECONNECT_MS - 1500);
+    slowTheLinksOfWest(world);
+    return shell;
   }
 
   private static void healWithHandshakesOf(World world, long ms) {

@@ -1,5 +1,6 @@
 package latchkey.store.witness;
 
+import static latchkey.model.LeaseTimes.DEADLINE_AFTER_A_HEAL_MS;
 import static latchkey.model.LeaseTimes.LEASE_MS;
 import static latchkey.model.LeaseTimes.LONG_LEASE_MS;
 import static latchkey.model.LeaseTimes.MISSES_FOR_A_CUT;
@@ -111,8 +112,20 @@ final class RegionLease {
     return suspensions.anySince(sentAtMs);
   }
 
+  /**
+   * A follower keeps the signs of a heal that it sees, since the leader may not outlast that heal.
+   * Call it once in each period.
+   */
+  void followed(boolean mayHaveHealed) {
+    long nowMs = loop.monotonicMs();
+    if (mayHaveHealed) {
+      firstSignAtMs = Math.min(firstSignAtMs, nowMs);
+    } else if (firstSignAtMs < nowMs - DEADLINE_AFTER_A_HEAL_MS) {
+      firstSignAtMs = NO_SIGN_MS;
+    }
+  }
+
   void beganToLead() {
-    firstSignAtMs = NO_SIGN_MS;
     misses = 0;
   }
 

@@ -1,6 +1,7 @@
 package latchkey.store.witness;
 
 import static java.util.function.Predicate.not;
+import static latchkey.model.LeaseTimes.LEASE_MS;
 import static latchkey.model.LeaseTimes.LONG_LEASE_MS;
 import static latchkey.model.LeaseTimes.ROUND_PERIOD_MS;
 import static latchkey.model.LeaseTimes.ROUND_TIMEOUT_MS;
@@ -156,10 +157,16 @@ final class Rounds {
       last = new Round();
       last.send(anySilent || lease.state() != RegionLease.State.CONNECTED);
       fetcher.watchTheLocalMember();
+    } else {
+      lease.followed(isADialAnswered() && confirmationAgeMs() > LEASE_MS);
     }
     if (periods++ % PERIODS_BETWEEN_GREETINGS == 0) {
       directory.members().forEach(directory::greet);
     }
+  }
+
+  private boolean isADialAnswered() {
+    return directory.members().stream().anyMatch(link::isShakingHands);
   }
 
   private final class Round {
@@ -291,7 +298,7 @@ final class Rounds {
 
     void miss() {
       lease.missed();
-      if (directory.members().stream().anyMatch(link::isShakingHands)) {
+      if (isADialAnswered()) {
         lease.mayHaveHealed();
       }
       if (answers.anyContradicts()) {
