@@ -45,6 +45,14 @@ class Layout:
             self.machine[f"{region}-server-{n + (region == 'west')}"] = number
         self.machine["west-server-0"] = self.machine["west-server-1"]
 
+    def players(self, which: str) -> dict[int, tuple[str, int]]:
+        """The machines that send load: "all", each region's "first", or those of one region."""
+        return {
+            number: (region, n)
+            for number, (region, n) in self.sites.items()
+            if which in ("all", region) or (which, n) == ("first", 0)
+        }
+
     def topology(self, last_machine: int) -> str:
         def place(name: str) -> dict[str, Any]:
             ports = {"api": 8444, "tacacs": 4949, "radius": 1813} if name == "west-server-0" else {}
@@ -105,14 +113,19 @@ class Machine:
         )
         lab = json.loads((self.work / "cluster/lab.json").read_text())
         (self.work / "files/first-lab.json").write_text(json.dumps(lab))
+        first = [dict(region) for region in lab["regions"]]
         topology = json.loads((self.work / "topology.json").read_text())
         for region, planned in zip(lab["regions"], topology["regions"]):
-            known = region["servers"]
+            known = region["servers"] = list(region["servers"])
             last, last_host = known[-1], planned["servers"][len(known) - 1]["host"]
             for n, place in list(enumerate(planned["servers"]))[len(known) :]:
                 text = json.dumps(last).replace(last["id"], f"{region['name']}-server-{n}")
                 known.append(json.loads(text.replace(f"{last_host}:", f"{place['host']}:")))
-        (self.work / "files/lab.json").write_text(json.dumps(lab))
+        (self.work / "files/all-lab.json").write_text(json.dumps(lab))
+        for whole in lab["regions"]:
+            regions = [whole if it["name"] == whole["name"] else it for it in first]
+            file = self.work / f"files/{whole['name']}-lab.json"
+            file.write_text(json.dumps({**lab, "regions": regions}))
 
     def save(self) -> None:
         """Stops the processes and keeps their state, so that several runs can start from it."""
@@ -138,14 +151,14 @@ class Machine:
         self.kill([*self.names, "load"])
 
     def load(self, workload: str, seed: str, which: str = "all") -> None:
-        """Prepares this machine's part, on "all" or the "first" machines. Returns when ready."""
-        sites = dict(list(self.layout.sites.items())[: 3 if which == "first" else None])
+        """Prepares this machine's part, on "all", the "first" or one region's machines. Returns when ready."""
+        sites = self.layout.players(which)
         if self.number not in sites:
             return
-        self.copy(0, "first-lab.json" if which == "first" else "lab.json", "lab.json")
+        self.copy(0, f"{which}-lab.json", "lab.json")
         region, n = sites[self.number]
         alike = sum(1 for it, _ in sites.values() if it == region)
-        part = f"{self.number - min(sites) + 1}/{len(sites)}"
+        part = f"{list(sites).index(self.number) + 1}/{len(sites)}"
         (self.work / "start").write_text("")
         (self.work / "load.log").write_text("")
         drill = f"{self.launcher} drill {self.kit / workload} --seed {seed} --cluster lab.json"
@@ -186,12 +199,12 @@ class Machine:
     def gather(self, folder: str, which: str = "all") -> None:
         """On machine 0: copies every history into a folder, and merges the faults' times there."""
         (self.work / folder).mkdir(exist_ok=True)
-        sites = list(self.layout.sites.items())[: 3 if which == "first" else None]
+        sites = self.layout.players(which).items()
         with ThreadPoolExecutor(len(sites)) as pool:
             jobs = [(at, "history", f"{folder}/{it}-{n}.history") for at, (it, n) in sites]
             list(pool.map(lambda job: self.copy(*job), jobs))
         merged: dict[int, list[dict[str, Any]]] = {}
-        for number in range(1, sites[-1][0] + 1):
+        for number in [*range(1, min(self.layout.sites)), *self.layout.players(which)]:
             fault: dict[str, Any] = {}
             for line in self.copy(number, "faults", "faults").read_text().splitlines():
                 fault |= json.loads(line)
