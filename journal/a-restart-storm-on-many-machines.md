@@ -49,7 +49,7 @@ Up to the 90% of the first storm, in percent:
 
 | | Cases | What the examples show |
 |---|--:|---|
-| A denial was owed, and the port was closed | 399 | Every example is one server, from 72 to 80 s. Its log shows that it opened only at 81. We think that the checker took a late answer of the killed process for its first. **Not proven** |
+| A denial was owed, and the port was closed | 399 | Every example is one server, from 72 to 80 s. Its log shows that it opened only at 81. We think that the checker took a late answer of the killed process for its first. [It did](storms-of-300-and-1000-servers.md#the-399-closed-ports-of-the-earlier-run) |
 | A denial was owed, and the request timed out | 802 | Some are at cold servers, 10 to 20 s into the second storm, on two machines that lost 21% and 26% to their hosts. Others are after 180 s, in all three regions, when one load machine lost 65% and several servers' machines half. **Not traced further** |
 | A good probe was denied as `overloaded` | 7 | On one of those two machines, in the second storm |
 | A good command had no permit within 2 s | 359 | The same servers, and the one above |
