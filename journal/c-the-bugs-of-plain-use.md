@@ -96,3 +96,10 @@ Each ran once on four CPUs, most beside a build or unit tests. The build was b4d
 | K219 | `denial-from-addresses-misses-an-address-with-more-after-it`, `report-padded-packet-is-blamed-on-the-key` | 0, 0 | |
 
 K204, K209, K213 and K221 to K223 have no script. Their tests are in the first table, and K222's last item, known issue 58, is now fixed. That fix changed only the API's reply, and has no case in the browser.
+
+## Two cluster tests on half their CPUs
+
+`DrainIT` and `RestoreIT` ask for eight CPUs. Each ran once at 0ac35925 on four, with no start-up caches and no CPU withheld, and each failed.
+
+- `DrainIT`'s two tests of a lost region passed. In the third, one good command was permitted after 2.7 s, by a server that had just restarted and opened its port.
+- In `RestoreIT`, two good commands were denied as `no_store`, and eight requests failed, with no fault near them. The examples are from the load's first 12 s, when the test starts several commands beside it. Nothing wrong was permitted. Its lab's logs were not kept, so the cause is not proven.

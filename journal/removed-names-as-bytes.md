@@ -13,7 +13,10 @@ A soak that added and removed names grew every heap by about 1.2 KB a name. A re
 | **Keep them packed** | Built. The cost stays linear, since an exact answer for N names needs some bits for each |
 
 Servers already had packed buckets, from patches. But any walk through a table decoded every entry and kept it, and an edit turned its bucket back into objects.
-A *flat* table (`Packing.flat`) packs each edit into its bucket's bytes, and decodes only the entries that share a hash code with it. A walk keeps nothing. No format changed.
+A *flat* table (`Packing.flat`) packs each edit into its bucket's bytes, and decodes only the entries that share a hash code with it. A walk keeps nothing.
+
+We first said that no format changed, and made the tables flat at every level. `ReleasesAgreeIT` then failed 144 of its 240 cases. A packed bucket lists its entries by hash code, so a member's snapshot had other bytes than an earlier release writes for the same state.
+Tables now become flat when level 7 is committed. The figures below are from before that correction, at level 7.
 
 We feared for the walks, since each mark on a device looked at every lineage and tenure. So each entry has a *trait*, one `int` that is worked out when a bucket is first walked. A walk reads those, and decodes only what it wants.
 
