@@ -114,7 +114,7 @@ class ExportIT {
     lab.kill(List.of("west-server-0"), false);
     Patience.await(
         TestFleet.PATIENCE,
-        () -> !outputOf(verify).contains("unsigned  west-server-0/"),
+        () -> isSealed(verify),
         () -> "no member has sealed the end of a run that crashed");
     lab.start(List.of("west-server-0"));
     lab.awaitServing(SERVERS, TestFleet.PATIENCE);
@@ -154,9 +154,13 @@ class ExportIT {
         () -> "the damage is not reported");
   }
 
-  private String outputOf(Object[] command) {
+  /** The servers were killed just after they had written, three times. */
+  private boolean isSealed(Object[] verify) {
     try {
-      return Launcher.run(dir, command).output();
+      Launcher.Result result = Launcher.run(dir, verify);
+      return result.status() == 0
+          && result.output().contains("sealed    ")
+          && !result.output().contains("unsigned  west-server-0/");
     } catch (IOException | InterruptedException e) {
       throw new AssertionError(e);
     }
