@@ -43,3 +43,31 @@ Each of eight servers had its own flags, in one run under even load. Cells are t
 
 [An earlier try](a-cheap-server.md#what-a-wake-up-costs) saw no gain from the optimizing compiler, because its window was 8 s. It does save over a quarter, but only after two minutes and 7 CPU-seconds.
 In the first minute, which is the one after a storm, it costs 35 to 40% more. **So the flags stay.** A crowd that has CPU to spare at its starts can set `LATCHKEY_JAVA_OPTIONS=-XX:TieredStopAtLevel=4`.
+
+## Fewer events: records share their syncs
+
+A group of audit records cost a server and a member 1.2 ms, whatever its size. A crowded server now starts its groups at least 50 ms apart, unless a record is urgent or its sender is alone.
+
+| | efb3beb7 | 5ad009e6 |
+|---|--:|--:|
+| The server's audit threads | 50 | 26 |
+| Its members' audit threads | 28 | 15 |
+| The loop, which did not change | 36 | 42 |
+| The whole server | 165 | 150 |
+| Its wake-ups | 696 | 477 |
+| An accounting record's median and p99, ms | 11 and 117 | 38 and 138 |
+
+These are single runs, twenty minutes apart, with others' changes between them. The loop's row suggests that the machine had become a sixth slower.
+**The price** is that a device which waits for each record gets 20 a second from a crowded server that has other senders. A gap of 80 ms would save about 8 ms more, by count, and allow only 12.
+
+## What stands in the way
+
+**The aim of 53 is missed by far.** The kernel alone has 46 of the 165, and a third of that is switching to and from sleep. With both compilers warm and the gap together we would expect about 105.
+A server that handles one request at each wake-up cannot be cheap on these machines. What would reach the aim is fewer, busier servers.
+
+| Not built | Would save | Why not |
+|---|--:|---|
+| Turn the optimizing compiler on after some minutes | 40 | The JVM cannot: a method that it was once told to leave out stays with the quick compiler. We did not try high thresholds, which would leave the code a tenth slower meanwhile |
+| Deny an ended shell without asking its shard | Up to 15 | A new login may have its line. Most such commands are the drill's probes |
+
+An idle server took 6.4 after that load, of which the loop had 3.3 and the audit's questions 1.6. One that has never had a load runs its polls in the interpreter, and took 13 to 18 in its first minute, with no start-up cache. [The reasons](an-idle-server.md) stand.

@@ -4,7 +4,7 @@
 
 Does the storm of 300 servers pass, now that leases, starts and changes are cheaper? And does a crowded server still need to lower its share of the CPU while its region is late or its lease overdue? We [suspected that](what-a-lease-may-wait-for.md#an-import-with-100-servers) of starving the very servers that were late.
 
-**It does not pass, and the yielding must stay.**
+**It does not pass.** We first concluded that the yielding must stay, and later [replaced it](#a-quarter-of-the-cpus-instead).
 
 ## The runs
 
@@ -54,3 +54,47 @@ Twenty seconds of about 22 cores are 1.5 CPU-seconds for each server, for its st
 3. Yield on the region's backlog alone, or not while commands wait. We removed both of its conditions together, so we do not know which one does the harm.
 
 `StartTurn`, `CrowdShare` and `MarkWindow` all still have work to do. `MarkPace` was the only mechanism that we deleted.
+
+## A quarter of the CPUs instead
+
+Both policies above set a ratio of shares, and no ratio suits both sides. Members need fifty times a server's share to hold their own against hundreds of them. But a thread with a fiftieth of its neighbour's share waits fifty ticks for its next turn, at each of a request's three or four hops.
+[The compiler's priority](what-a-lease-may-wait-for.md#every-thread-that-we-lower) had taught the same.
+
+So servers no longer yield. Once open, each keeps its threads off the first quarter of the machine's CPUs, if a member of its region runs there. The members, the other regions and the load need about that quarter. Starting servers may use all CPUs, at their low share.
+That deletes both conditions for yielding. On a machine of servers alone, nothing is left unused.
+
+| Not built | Why |
+|---|---|
+| Leave the quarter only while the region is late | By then the leases are already in danger |
+| Pin the members to it | They may need more, and a server cannot ask that of them |
+| Fewer turns to start | Open servers alone want 20 cores |
+
+One run of each at 792af49d, on 32 EPYC CPUs. The build also has [cheaper audit groups](a-light-servers-cost.md) and a neighbour's snapshots, and the host was far quieter than before. **So the gain cannot be put down to the quarter alone.**
+
+| The import, with 100 servers, 45,000 devices and then 60,000 marks | |
+|---|---|
+| Verdict | Passed, with 33 CPU-seconds withheld in 155 s |
+| Lost leases, new leaders, wrong denials | 0, 0, 0 |
+| A command's p99 and maximum | 52 and 588 ms |
+
+The storm had 200,000 standing marks, a cut from 22 to 85 s and one restart at 30 s. The heal thus comes 55 s after the restart, as in the full workload, and not 41 s as above. The seed was 91501.
+
+| The storm, with 300 servers | |
+|---|---|
+| Verdict | **Failed**, with 3 CPU-seconds withheld in 242 s |
+| Wrong cases of P6 | 0 |
+| Good commands and probes denied | 7, as `overloaded`. Seven more took over 2 s. The examples were at two servers, 1.5 to 5.7 s after the heal |
+| Other failures | One mint for another region timed out, at 19 s |
+| Half open, 90%, and the last answer | About 22, 44 and 52 s |
+| The limit | 1.4 s |
+
+| Seconds after the kill, about | Open | Starting | Open servers | Witness | Other processes and load | Idle |
+|--:|--:|--:|--:|--:|--:|--:|
+| 6 | 23 | 22.6 | 2.9 | 0.6 | 5.8 | 0.6 |
+| 16 | 114 | 9.7 | 14.4 | 1.5 | 5.6 | 0.4 |
+| 27 | 178 | 7.2 | 17.2 | 1.6 | 5.6 | 0.3 |
+| 44 | 271 | 5.0 | 19.3 | 1.5 | 5.5 | 0.3 |
+| After the heal | 300 | 0 | 21.6 | 1.9 | 6.1 | 1.5 |
+
+The machine computes throughout. The last servers are last because the open ones take two thirds of it: 132 CPU ms a second at first, and 49 after half a minute.
+Starts took about 440 CPU-seconds, and serving meanwhile about 700. **Twenty seconds of the 25 cores that servers can have are 500.**

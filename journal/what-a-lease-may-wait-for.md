@@ -100,6 +100,7 @@ Our own time limit ended the two runs marked `?` before their reports. **All fou
 
 One or two servers of a hundred stand still for 2 to 3 s, even on a quiet host, while all of them together use 12 of 32 CPUs. So it is not the amount of work.
 Our guess is `CrowdShare`: a server whose lease is overdue *lowers* its share to an eighteenth, to spare the witness, even when it is the one that is starved. We kept no logs of those servers.
+[Without that yielding](a-storm-with-and-without-yielding.md#a-quarter-of-the-cpus-instead) the import passed.
 
 ## Rounds, split
 
@@ -129,8 +130,9 @@ That cut had lasted 64 s. A silent connection is kept for 60 s, and the lab's re
 |---|---|
 | Members dial ever more seldom while their attempts connect and get no answer | Behind a proxy that accepts and then drops, the heal would be noticed up to 8 s late |
 | Keep a silent connection for longer | It would mend only the lab |
-| **Dial a silent directory member on one lane, not three** | Built. A witness's three members then hold 12 dials in a cut, not 24. It makes the fault rarer, and enforces nothing |
-| Stop dialling the other regions' witnesses too | They are how marks cross a partial cut |
+| **Dial a silent directory member on one lane, not three** | Built. It makes the fault rarer, and enforces nothing |
+| **Open no tunnels in a cut** | Built. We had taken the 18 dials a second for the directory's lanes. A log's ports showed that they were tunnels, to six far members through three carriers each, at two handshakes apiece. In a cut of 66 s the leader closed 1,483 of them before, and 20 to 58 after |
+| Stop dialling the other regions' witnesses directly | They are how marks cross a partial cut |
 | Give one last long lease from the first byte of a handshake | A link that passes only the start of each handshake, as with a wrong MTU, would stop a cut region for good |
 | **Give short leases while a handshake is being answered, and date the heal from its first byte** | Built. Such a link then costs only the reserve for an election |
 
@@ -139,3 +141,20 @@ A region that takes longer than 8 s to finish a handshake still serves, since no
 
 `HealsTest` has a heal with 6.5 s of handshakes and then a slow link, in which the old rules permit a revoked shell at 10 s. It catches a planted bug in each half of the rule.
 **Its first version caught neither**: with nothing else to fetch, the mark itself arrived in time. The fault needs a slow catch-up as well, which the 20,000 marks of the outside check had supplied.
+
+A second test kills the witness's leader 4 s after that heal. It failed at first, since each new leader began the count again. Followers now note the first sign too.
+
+**We could not make a lab show the fault.** A script (acae1294) cut a region for 66 s, saved 20,000 marks and healed it on full CPUs, with two labs on four. The old build's last permit came 7.7 s after the heal, and the new one's after 5.2, 6.4 and 5.2 s.
+In all of those the witness was so starved that its servers lost their leases. With six times the busy programs, both builds refused from the first second.
+In one of the new build's runs a server also lost its witness for 5 s in the cut, before any busy program ran. Other labs on the machine logged stalls in those seconds. We had kept no logs, and two more runs did not repeat it.
+
+The independent check's gentle run then passed at 5ad009e6, on four CPUs and with start-up caches. It had three cuts, and none of its 15,388 good requests failed without an excuse. So the outside check's unexplained denials were not repeated, and their logs are gone.
+
+## Two random seeds
+
+Another change shifted every seed, and two of them failed. Both were clean with these changes.
+
+| Seed | What it said | Cause | Change |
+|--:|---|---|---|
+| 19 | A look-up was refused for a lock that had been lifted | A woken server repeats a line's last denial after 70 ms, lest a device run a command unanswered. It did that to Linux's look-ups too, which open nothing. We first blamed an unlock that the view lacked | Look-ups wait for the true answer |
+| 54 | A server had a lease without a mark that was due | It enforced outlines of that mark and four more. The check counted notices, but not outlines | The check counts them |
