@@ -85,16 +85,16 @@ The storm had 200,000 standing marks, a cut from 22 to 85 s and one restart at 3
 | Wrong cases of P6 | 0 |
 | Good commands and probes denied | 7, as `overloaded`. Seven more took over 2 s. The examples were at two servers, 1.5 to 5.7 s after the heal |
 | Other failures | One mint for another region timed out, at 19 s |
-| Half open, 90%, and the last answer | About 22, 44 and 52 s |
+| Half open, 90%, and the last answer | About 24, 47 and 52 s |
 | The limit | 1.4 s |
 
 | Seconds after the kill, about | Open | Starting | Open servers | Witness | Other processes and load | Idle |
 |--:|--:|--:|--:|--:|--:|--:|
-| 6 | 23 | 22.6 | 2.9 | 0.6 | 5.8 | 0.6 |
-| 16 | 114 | 9.7 | 14.4 | 1.5 | 5.6 | 0.4 |
-| 27 | 178 | 7.2 | 17.2 | 1.6 | 5.6 | 0.3 |
-| 44 | 271 | 5.0 | 19.3 | 1.5 | 5.5 | 0.3 |
+| 9 | 23 | 22.6 | 2.9 | 0.6 | 5.8 | 0.6 |
+| 19 | 114 | 9.7 | 14.4 | 1.5 | 5.6 | 0.4 |
+| 30 | 178 | 7.2 | 17.2 | 1.6 | 5.6 | 0.3 |
+| 47 | 271 | 5.0 | 19.3 | 1.5 | 5.5 | 0.3 |
 | After the heal | 300 | 0 | 21.6 | 1.9 | 6.1 | 1.5 |
 
 The machine computes throughout. The last servers are last because the open ones take two thirds of it: 132 CPU ms a second at first, and 49 after half a minute.
-Starts took about 440 CPU-seconds, and serving meanwhile about 700. **Twenty seconds of the 25 cores that servers can have are 500.**
+Starts took about 470 CPU-seconds, and serving meanwhile about 750. **Twenty seconds of the 25 cores that servers can have are 500.**

@@ -131,7 +131,7 @@ That cut had lasted 64 s. A silent connection is kept for 60 s, and the lab's re
 | Members dial ever more seldom while their attempts connect and get no answer | Behind a proxy that accepts and then drops, the heal would be noticed up to 8 s late |
 | Keep a silent connection for longer | It would mend only the lab |
 | **Dial a silent directory member on one lane, not three** | Built. It makes the fault rarer, and enforces nothing |
-| **Open no tunnels in a cut** | Built. We had taken the 18 dials a second for the directory's lanes. A log's ports showed that they were tunnels, to six far members through three carriers each, at two handshakes apiece. In a cut of 66 s the leader closed 1,483 of them before, and 20 to 58 after |
+| **Open no tunnels in a cut** | Built. We had taken the 18 dials a second for the directory's lanes. A log's ports showed that they were tunnels, to six far members through three carriers each, at two handshakes apiece. In a cut of 66 s the leader closed 1,483 of them before, and the three members 20 to 123 after |
 | Stop dialling the other regions' witnesses directly | They are how marks cross a partial cut |
 | Give one last long lease from the first byte of a handshake | A link that passes only the start of each handshake, as with a wrong MTU, would stop a cut region for good |
 | **Give short leases while a handshake is being answered, and date the heal from its first byte** | Built. Such a link then costs only the reserve for an election |
