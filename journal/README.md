@@ -128,6 +128,9 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [Checking from outside](checking-from-outside.md)
 - [The check of 0.5.0 from outside](outside-check-of-0.5.0.md)
 - [The check of 0.7.0 from outside](c-outside-check-of-0.7.0.md)
+- [The features of 0.7.0 in the independent check](c-features-in-the-independent-check.md)
+- [A sweep of the fault scripts, and fresh seeds, for 0.7.0](c-a-sweep-for-0.7.0.md)
+- [A second reading of the last redesigns of 0.7.0](c-second-reading-of-0.7.0s-last-redesigns.md)
 - [K201 to K223, checked again](c-the-bugs-of-plain-use.md)
 - [A second reading of closes and spare names](c-second-reading-of-closes-and-spare-names.md)
 - [A second reading of 0.7.0's later tests](c-second-reading-of-0.7.0s-later-tests.md)
@@ -144,6 +147,7 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [Notes on members, restores and moves](notes-on-members-and-moves.md)
 - [The audit log in detail](audit-log-in-detail.md)
 - [Overload: the constants, and the runs in full](overload-runs-and-constants.md)
+- [The checkers' excuses in full](c-the-excuses-in-full.md)
 - [What drills and random runs do, in detail](what-drills-and-random-runs-do.md)
 - [Figures from before 0.5.0](figures-before-the-fifth-release.md)
 - [Measuring 0.5.0](measuring-the-fifth-release.md)

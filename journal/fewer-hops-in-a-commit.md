@@ -21,7 +21,7 @@ Heartbeats and votes stay on the Raft loop and its own connection, so a hung dis
 
 ## What each gains
 
-A noisy host moves a run's waits by more than any of these changes. So all designs were built into one commit (6c60aa73, on the branch `hops-knobs`), and **took turns of half a second within each run**. The first row is the old arrangement of threads, inside the new build.
+A noisy host moves a run's waits by more than any of these changes. So all designs were built into one commit (6c60aa73, which the history keeps), and **took turns of half a second within each run**. The first row is the old arrangement of threads, inside the new build.
 The load and machine are those of the split. Each design had about 3 s of a run. No answer was wrong, but in the second run 64 commands took over 2 s.
 
 A mint's p50, in ms. A redemption's is in the same proportions, with more noise from the device threads.

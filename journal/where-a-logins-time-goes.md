@@ -6,7 +6,7 @@ At the peak, 0.6.0 takes 5 to 7 ms for a redemption, and nobody had split that w
 
 ## The method
 
-Commit d000f1c4, on the branch `hops-0.6.0`, is 0.6.0 with a time stamp at each hop. Processes on one machine share a monotonic clock, so `bench/hops.py` on that branch can follow each request from the load, through the server, the leader and the follower that synced first, and back.
+Commit d000f1c4, which the history keeps, is 0.6.0 with a time stamp at each hop. Processes on one machine share a monotonic clock, so `bench/hops.py` in that commit can follow each request from the load, through the server, the leader and the follower that synced first, and back.
 `perf` records when each thread was on a CPU, and the JVMs log their pauses. To repeat it on later code, pick that commit and move the probes.
 
 The load was the peak of `bench/peak.py --warmup 14 --seconds 10`: 3,000 logins, 60,000 commands and 48,000 records a second, through one server on nine CPUs and three members that share six CPUs and one disk. The machine had 32 EPYC CPUs and ran nothing else.
