@@ -69,6 +69,8 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [Masking in one pass](masking-in-one-pass.md)
 - [Fewer hops in a commit](fewer-hops-in-a-commit.md)
 - [Flat tables for lines, and a mint's own link](flat-lines-and-a-mints-own-link.md)
+- [Fewer and fuller entries](fewer-and-fuller-entries.md)
+- [A leader that cannot keep up](a-leader-that-cannot-keep-up.md)
 - [Probes for a thousand servers, and a load for ten times the peak](probes-for-a-thousand-servers.md)
 - [One change, and only what it touches](one-change-and-what-it-touches.md)
 - [A start with less to do](a-start-with-less-to-do.md)
