@@ -101,3 +101,12 @@ Beside 60,000 new records a second, on four busy CPUs that also ran the sink, th
 On the 32 CPUs, with both sinks running at once on half each and 23 s withheld in 38, the backlog shrank by 141,000 and 146,000 a second for rsyslog in two periods of 10 s, but only by 83,000 and 55,000 for Kafka. With the new records, rsyslog got 3.4 times the peak's rate and Kafka 2.2. I do not know why Kafka was slower there. The two shared one disk.
 
 A later profile showed the exporter's one thread full, with two fifths of its time in masking and most of the rest in Kafka's producer. A backlog now passes through three threads, which read, mask and send.
+
+By `bench/audit.sh`, on 32 quiet EPYC CPUs with one sink at a time, in periods of 10 s. The backlog is of packed files, and 60,000 varied records a second are written beside it.
+
+| | The backlog shrinks by, thousands a second | With the new records, times the peak |
+|---|---|---|
+| Kafka, two runs | 189, 180, 209, 219 | 4.0 to 4.6 |
+| rsyslog, one run | 226, 234 | 4.8 to 4.9 |
+
+So both reach three times the peak even without the new records. On four CPUs that also ran the broker, the third thread gained nothing: 113 and 152, against 132 and 135 before. I did not run the old exporter on the quiet machine, so part of the gain may only be that the sinks no longer shared a disk and a noisy host.

@@ -52,3 +52,11 @@ A server that was only paused is sealed too. That is harmless, because seals are
 - A record that is added after a crashed run's seals looks like a batch that only its server's disk had, and both are listed as `unsigned`.
 - Lines that have only changed places are seen in a server's files and in segments, but not in a member's other files, where repairs arrive newest first. Their order is in their numbers anyway.
 - It holds every stretch in memory, so a check of billions of records has to go run by run.
+
+## What was run
+
+A model tester who had not written the code ran `faults/loss-audit-records-under-faults.py` on c4fdebd4. A server and a member were each hung, filled, crashed and destroyed. All 261,400 acknowledged records were found once and unchanged. `audit verify` left none unsigned, listed three runs as sealed, and found one flipped bit, though it printed that twice. All eight forgeries of signed and sealed records were named.
+
+On a lab whose authority was rotated under a running server, `audit verify` raised no alarm, and a changed file showed as a warning in `status`. On a terminal a long search showed its progress, and Ctrl-C ended it in 0.35 s.
+
+One drill with nine faults failed. It ran 18 processes on four CPUs, and all three regions were overloaded from its first second, before any fault. It had 91 late logins, 21 late commands and 9 denials for want of a lease or of room, but no wrong permit, and none of 37,893 records was missing. Members wrote eight seals in all, so those were not its load. It was not traced further.

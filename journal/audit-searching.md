@@ -48,3 +48,35 @@ With 300 open segments of 100,000 records, the first search for a user took **9.
 
 That costs about 1 µs a record on each of two members. So it starts only once a member's open segments hold 400,000 records that it has not learnt, which one busy server never reaches.
 Shorter segments would have meant twelve times the files, most too small to pack. The server could send the keys that it finds anyway, but they would then have to be passed on to the second member too.
+
+## At full size
+
+`bench/audit.sh`, on 32 EPYC CPUs that ran nothing else, with under 0.3 s withheld in any part. The product was that of c5dbe592. The first table is one member's part, on its four threads. Cells are three searches in one process, in seconds, and the first includes the JVM's warming.
+
+"Ten times" adds 4,500 older files to the 500. Each has nearly as many keys as a real one, but few records and none that is sought, so the results stay the same. A search that finds ten times as much takes ten times as long.
+"Cold" drops the files from the machine's page cache before each search. Its host may still have had them, so a real disk will be slower.
+
+| | Found | 200 million | Cold | Ten times, with no index | **Ten times** | Ten times, cold |
+|---|--:|---|---|---|---|---|
+| A user who is nowhere | 0 | 0.04, 0.007, 0.005 | 0.04, 0.01, 0.01 | 0.30, 0.27, 0.18 | 0.04, 0.008, 0.006 | 0.06, 0.01, 0.01 |
+| An engineer of middle rank | 521 | 0.03, 0.03, 0.03 | 0.06, 0.06, 0.07 | 0.16, 0.16, 0.17 | 0.04, 0.03, 0.03 | 0.09, 0.07, 0.07 |
+| A device | 2,120 | 0.18, 0.11, 0.12 | 0.24, 0.18, 0.19 | 0.46, 0.33, 0.25 | 0.29, 0.16, 0.13 | 0.43, 0.24, 0.23 |
+| A busy engineer | 5,872 | 0.33, 0.34, 0.31 | 0.47, 0.44, 0.42 | 0.54, 0.46, 0.46 | 0.39, 0.37, 0.36 | 0.57, 0.56, 0.52 |
+| A word that is nowhere | 0 | 6.7, 5.8, 6.1 | 8.8, 7.0, 7.1 | | | |
+| A pattern | 117 | 6.6, 6.4, 6.3 | | | | |
+
+The 5,000 files had 12 indexes, of 56 MB in all. A word took 5.4 to 5.8 s before, on another such machine. I did not find out whether reading whole blocks has cost it that tenth.
+
+With 300 servers' files, a search by key took 0.006 to 0.08 s, and 0.01 to 0.09 cold. Ten pages of every record took 0.9 to 1.6 s, and 1.1 to 1.9 cold.
+
+**As a user sees it**, the 200 million were on two members of a lab whose regions were 80 ms apart. This is the whole of `latchkey audit`, with the start of its JVM.
+
+| | Found | s |
+|---|--:|---|
+| A user who is nowhere | 0 | 1.10, 1.02, 0.90 |
+| An engineer of middle rank | 521 | 1.08, 1.01, 0.99 |
+| A busy engineer | 5,872 | 2.3, 2.0, 1.9 |
+| A word that is nowhere | 0 | 12.4, 11.4, 11.0 |
+
+**So the command does not keep to 1 s, and the log's size is not why.** A search that a member answers in 0.006 s takes 0.9 to 1.1. That goes to the command's start, and to the round trips by which a search first learns that no region holds a deposit or has lost records. I did not split it further. Each later page of results is another round trip to every region.
+A word takes nearly twice a member's time, because a page ends when the slower member's second is up, and the quicker one then repeats what it had read beyond that. That is my reading of the code, and was not measured.
