@@ -15,6 +15,7 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [A lease does not wait for the view](a-lease-does-not-wait-for-the-view.md)
 - [What a lease may wait for](what-a-lease-may-wait-for.md)
 - [An idle server](an-idle-server.md)
+- [A light server's cost](a-light-servers-cost.md)
 - [A storm, with and without yielding](a-storm-with-and-without-yielding.md)
 - [Views as flat pages](views-as-flat-pages.md)
 - [Patches on the wire](patches-on-the-wire.md)
