@@ -63,6 +63,7 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [Where the time goes in 0.6.0](where-the-time-goes-in-0.6.0.md)
 - [Where a login's time goes](where-a-logins-time-goes.md)
 - [Where a server's start, an import and one change spend their CPU](where-a-servers-start-and-changes-go.md)
+- [Every call that users wait for](every-call-that-users-wait-for.md)
 - [A benchmark that hides nothing](a-benchmark-that-hides-nothing.md)
 - [A device path with little garbage](a-device-path-with-little-garbage.md)
 - [How many device threads, and how they are scheduled](device-threads.md)
@@ -128,6 +129,7 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [One Python client for the outside checks](one-python-client.md)
 - [The simulation](simulation.md)
 - [Checking a drill](checking-a-drill.md)
+- [A new feature gets no judge of its own](no-checker-of-its-own.md)
 - [Checking from outside](checking-from-outside.md)
 - [The check of 0.5.0 from outside](outside-check-of-0.5.0.md)
 - [The check of 0.7.0 from outside](c-outside-check-of-0.7.0.md)
