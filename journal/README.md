@@ -67,6 +67,10 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [A benchmark that hides nothing](a-benchmark-that-hides-nothing.md)
 - [A device path with little garbage](a-device-path-with-little-garbage.md)
 - [How many device threads, and how they are scheduled](device-threads.md)
+- [The device path has no one large item left](no-one-large-item.md)
+- [Device threads that follow the load](threads-that-follow-the-load.md)
+- [A woken server denies good commands at the peak](a-woken-server-at-the-peak.md)
+- [The storms on one machine](the-storms-on-one-machine.md)
 - [A policy before its first request, and after an edit](a-policy-before-its-first-request.md)
 - [Masking in one pass](masking-in-one-pass.md)
 - [Fewer hops in a commit](fewer-hops-in-a-commit.md)

@@ -1,0 +1,38 @@
+# The storms on one machine
+
+## The retransmit storm
+
+Each run is `retransmit-storm.json --wan-rtt 80ms` with a fresh seed, alone on 32 EPYC CPUs. **Both failed.** Neither gave a wrong permit.
+
+| Commit, seed | CPU-seconds withheld | Mints refused with no excuse | Good commands denied | Cores: servers, stores, load |
+|---|--:|--:|--:|---|
+| 99ff6597, 963893591 | 70 | 12,787 | 9 | 10.4, 5.2, 10.2 |
+| 334dbf64, 904101845 | 31 | 7,715 | 2 | 10.3, 5.3, 9.8 |
+
+The denials have [an entry of their own](a-woken-server-at-the-peak.md).
+
+## Why mints are refused
+
+We read each server's backlog, and its threads' time on a CPU and in the queue for one, every two seconds.
+
+| A server of the busiest region | Device threads: running, waiting | Its loop: running, waiting | Backlog, ms |
+|---|---|---|---|
+| Before it or its neighbour fails | 1.0 to 1.1, 1.6 to 2.8 | 0.2, 0.5 | Up to 430, now and then |
+| With its neighbour's devices | 1.6 to 1.9, 2.0 to 2.3 | 0.2, 0.6 | 100 to 330 when it answered; commands took up to 2.5 s |
+
+**The survivor needs about 2.2 cores for its device threads, twice its usual, and gets 1.7.** It has four threads ready to run for all that time. The machine is over four fifths full before any fault, and Linux shares it out by session: each server has one share, and the load's processes have several each.
+So the throttle is right to refuse. Commands are already late, and more sessions would make them later.
+
+The same code on nine CPUs of its own carries twice the survivor's load with a p99 of 11 ms. A fourth thread did not help: [with three](device-threads.md#the-storm) it refused 6,672.
+We expect that passing the drill takes less CPU over the whole machine, or servers with CPUs of their own. [Extra weight for the servers](sharing-one-machine.md) might do too, but was removed once because it only makes the drill easier.
+
+## One job
+
+`one-job.json --brief` at 7f951b49, on four CPUs of a busy machine. Its two servers share one of them. Both runs passed the checker.
+
+| Scale, seed | CPU-seconds withheld from the whole machine | The job's sessions refused | The others' |
+|---|--:|---|---|
+| 0.5, 430396589 | 18 | 0 of 2,816 | 0 of 2,912 |
+| 0.8, 790292445 | 27 | 2,998 of 4,496 | **1,417 of 4,522** |
+
+At 0.5 the servers now carry everything, where [0.6.0's code](bugs/k138-the-storms-at-level-6.md#the-smaller-drills-on-the-releases-code) turned away 596 of the others. At 0.8 the others alone ask for about 200 sessions a second, which is more than the 190 that got in. The job still gets a quarter of those. **The goal is missed**, and known issue 20 stays.
