@@ -18,7 +18,7 @@ The west's first machine had two servers with half of its devices each. One of t
 The fleet and the million marks were saved beforehand, with only one server in each region, which took 115 and 159 s. So the workloads' `standing_marks` were cut to one for each part. Every run began from a copy of those disks, with new servers.
 P13 was not checked: a search for one device took 5 s, and the checker makes 200.
 
-## The first runs: f26ef408, 57 servers and 12 shards
+## The first runs: the product of efb3beb7, 57 servers and 12 shards
 
 **Neither got a verdict, and both had wrong answers.** No token or code worked twice, and no revoked shell got a permit.
 
@@ -70,3 +70,66 @@ A shard's leader sets a login's wait. In the east, with 2,200 logins a second fo
 - The directory gave no trouble.
 
 These runs took 260 core-hours.
+
+## The second runs: the product of dbbcd88d, 77 servers and 16 shards
+
+Between the runs, [a leader](a-leader-that-cannot-keep-up.md) came to put changes and barriers ahead of mints, to hand over when its loop is starved, and to take large snapshots more often. A server's device threads came to follow its load.
+We also added 20 machines of servers and four shards, for slack. So the gains below are of both, and **we cannot say what each gave by itself**. The hosts were worse.
+
+**Neither run passed.** Again no token or code worked twice, and no revoked shell got a permit.
+
+| | `tenfold`, seed 207 | The west loses power, seed 208 |
+|---|--:|--:|
+| Verdict | None: the load ran up to 2.9 s late | Failed |
+| Good requests denied | 5,107 of 87 million | 5,419 of 81 million |
+| Owed a denial, and got no answer | 70 | 1,583 |
+| Cores that the hosts withheld, of 814 | 119 | 137 |
+
+| `tenfold`, 40 to 90 s | Cores | In the first run |
+|---|--:|--:|
+| Servers: TACACS+ | 66.3 | 67.4 |
+| Servers: the loop | 16.7 | 11.8 |
+| Servers: the API | 11.7 | 10.0 |
+| Servers: audit copies | 5.8 | 5.0 |
+| Members: the loop, and the thread of servers' links | 15.4 | 12.0 |
+| Members: packing audit files | 4.1 | Put off |
+| **In all** | **153** | 130 |
+
+| ms from when it was due | p50 | p99 |
+|---|--:|--:|
+| A command | 0.73 | 395 |
+| A record | 12.5 | 481 |
+| A mint | 16.5 | 717 |
+| A redemption | 16.5 | 516 |
+
+- **Every doubtful denial of `tenfold` but two came from two servers**, in the seconds when their hosts withheld 50 to 64%. The other 75 gave none, nor did the two kills. No shard held its region up, so the first run's second fault is gone, though no leader had to hand over for a full loop.
+- One witness lost its majority for 0.7 s with no fault, and its 25 servers their leases. They denied nothing.
+- **After the loss of power**, every shard had a leader 8 to 11 s after the launch, against 14 to 17. Servers had leases at 12 s, against 23. From 25 s on the west completed 99.8 to 99.9% of its sessions, with its usual median waits, so **the aim of 30 s is met**.
+  The other regions gave no doubtful denial and no silence. They completed 97.4% of their devices' sessions, and the missing ones had clients in the west, which are 2.5%.
+- That run failed on the way back. 30,534 good commands timed out, 4,709 were denied as `overloaded`, and 1,583 owed denials got no answer. Nearly all doubtful answers fall in the ten seconds after the ports open, when cold servers meet the backlog of 20 s. We did not trace the time-outs further.
+
+## One region until it breaks
+
+`tenfold-ramp.json`, seed 210, raised the east alone from 6,600 logins a second to 18,500 in 90 s, on its 17 servers and four shards. It got no verdict, since the load of five machines ran up to 17 s late.
+
+| Logins a second | Sessions completed | A command's p50, ms | A redemption's | Cores of servers, members | For each 3,000 logins | The busiest leader's loop |
+|--:|--:|--:|--:|--:|--:|--:|
+| 6,600 | 99.6% | 0.4 | 14 | 26.6, 8.8 | 16.1 | 0.40 |
+| 9,900 | 99.9% | 0.9 | 30 | 28.3, 8.1 | 11.0 | 0.42 |
+| 12,500 | 99.6% | 2.0 | 26 | 32.6, 8.9 | 10.0 | 0.49 |
+| 15,200 | 97.2% | 7.6 | 31 | 35.5, 10.9 | 9.2 | 0.55 |
+| 17,200 | 96.3% | 21 | 66 | 35.3, 10.6 | 8.0 | 0.56 |
+
+The first row is the cold half minute, with its compiling.
+
+- **It began to give way at 13,000 logins a second**, where 1% of the sessions failed. What gave way was the CPU of the servers' machines on the worst hosts, which lost 40 to 60% and gave the load more than the server. No shard was near its limit at 4,500 logins a second.
+- **P14 did not hold on those machines.** Of 25.5 million good commands, 610 were denied, 65 timed out and 7,294 had their permit after 2 s. Nine in ten of the doubtful denials came from one server. Twelve of the 17 gave none.
+- So this found the limit of the machines that we shared with the load, and not yet the product's. A load that costs more than its server cannot show more.
+
+## What stands in the way
+
+- **100 cores need full servers, and a pass needs empty ones.** A request costs half as much on a server with 1,000 logins a second as on one with 400, since fewer wake-ups and syncs carry it. At the ramp's top, ten times the peak would take about 80 cores. But a machine that full fails when its host takes half of it, and one in twenty did.
+- A server that loses half of its machine and its lease denies its devices' commands, while its neighbours are well. Closing its port would let a device with a fallback run them all. That is known issue 25.
+- A pass needs machines that keep their cores, or a network that can carry the load from other machines.
+
+These three runs took 245 core-hours.
