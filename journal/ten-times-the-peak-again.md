@@ -102,11 +102,11 @@ We also added 20 machines of servers and four shards, for slack. So the gains be
 | A mint | 16.5 | 717 |
 | A redemption | 16.5 | 516 |
 
-- **Every doubtful denial of `tenfold` but two came from two servers**, in the seconds when their hosts withheld 50 to 64%. The other 75 gave none, nor did the two kills. No shard held its region up, so the first run's second fault is gone, though no leader had to hand over for a full loop.
+- **Every doubtful denial of `tenfold` but two came from two servers**, in the seconds when their hosts withheld 50 to 64%. The two kills caused none. No shard held its region up, so the first run's second fault is gone, though no leader had to hand over for a full loop.
 - One witness lost its majority for 0.7 s with no fault, and its 25 servers their leases. They denied nothing.
 - **After the loss of power**, every shard had a leader 8 to 11 s after the launch, against 14 to 17. Servers had leases at 12 s, against 23. From 25 s on the west completed 99.8 to 99.9% of its sessions, with its usual median waits, so **the aim of 30 s is met**.
   The other regions gave no doubtful denial and no silence. They completed 97.4% of their devices' sessions, and the missing ones had clients in the west, which are 2.5%.
-- That run failed on the way back. 30,534 good commands timed out, 4,709 were denied as `overloaded`, and 1,583 owed denials got no answer. Nearly all doubtful answers fall in the ten seconds after the ports open, when cold servers meet the backlog of 20 s. We did not trace the time-outs further.
+- That run failed on the way back. 30,534 good commands timed out, 4,709 were denied as `overloaded`, and 1,583 owed denials got no answer. Nearly all doubtful answers were to requests that fell due during the loss or in the ten seconds after the ports opened, so cold servers met a backlog. We did not trace the time-outs further.
 
 ## One region until it breaks
 
@@ -123,7 +123,7 @@ We also added 20 machines of servers and four shards, for slack. So the gains be
 The first row is the cold half minute, with its compiling.
 
 - **It began to give way at 13,000 logins a second**, where 1% of the sessions failed. What gave way was the CPU of the servers' machines on the worst hosts, which lost 40 to 60% and gave the load more than the server. No shard was near its limit at 4,500 logins a second.
-- **P14 did not hold on those machines.** Of 25.5 million good commands, 610 were denied, 65 timed out and 7,294 had their permit after 2 s. Nine in ten of the doubtful denials came from one server. Twelve of the 17 gave none.
+- **P14 did not hold on those machines.** Of 25.5 million good commands, 610 were denied, 65 timed out and 7,294 had their permit after 2 s. Four in five of the doubtful denials came from one server. Thirteen of the 17 gave none.
 - So this found the limit of the machines that we shared with the load, and not yet the product's. A load that costs more than its server cannot show more.
 
 ## What stands in the way
