@@ -56,12 +56,11 @@ The last column is an estimate, and includes each JVM's warm-up twenty times ove
 
 ## Known issues with no test
 
-We matched each row of the known issues with the tests marked `@KnownIssue` and the scripts in `faults/`. Ten of 56 rows had neither. Six of those have since been fixed: 5, 58, 59, 63, 64 and 66.
+We matched each row of the known issues with the tests marked `@KnownIssue` and the scripts in `faults/`. Ten of 56 rows had neither. Eight of those have since left the list: 5, 58, 59, 60, 61, 63, 64 and 66.
 
 | Issues | What shows them now |
 |---|---|
-| 21, 22, 23, 60 | Only a script that needs a full machine, and that the suite does not run |
-| 61 | `HealsTest` holds the fix for its likely cause. Nothing reproduces the issue itself |
+| 21, 22, 23 | Only a script that needs a full machine, and that the suite does not run |
 | 62 | Nothing. Our three rounds on spare CPUs did not meet it |
 
 No test names its issue's number, so this match was by reading, and can rot. A number in the annotation would let a test check it.
