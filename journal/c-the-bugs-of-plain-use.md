@@ -95,6 +95,13 @@ Each ran once on four CPUs, most beside a build or unit tests. The build was b4d
 | K218 | `denial-kafka-config-providers-stop-the-server`, `cost-kafka-topic-with-many-partitions` | 0, 0 | |
 | K219 | `denial-from-addresses-misses-an-address-with-more-after-it`, `report-padded-packet-is-blamed-on-the-key` | 0, 0 | |
 
+Two scripts need more CPUs, and ran once each at 5b25134b on 32 idle ones.
+
+| Bug | Script | Result | CPU withheld |
+|---|---|---|--:|
+| K210 | `denial-import-costs-many-servers-their-leases` | Exit 0, with no good command denied | 456 s, beside 2,391 used |
+| K220 | `measure-2-inventory` | A change of one record takes 74 to 114 ms at 450,000 devices, where it took 2 to 4 s. Our own limit of 220 s ended the script in its last step, a start with no snapshots | 16 s, beside 835 |
+
 K204, K209, K213 and K221 to K223 have no script. Their tests are in the first table, and K222's last item, known issue 58, is now fixed. That fix changed only the API's reply, and has no case in the browser.
 
 ## Two cluster tests on half their CPUs
