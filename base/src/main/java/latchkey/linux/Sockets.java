@@ -222,7 +222,8 @@ public final class Sockets {
     int flags = last ? MSG_NOSIGNAL | MSG_MORE : MSG_NOSIGNAL;
     while (!queue.isEmpty()) {
       int length = queue.copyTo(output, 0, BUFFER_BYTES);
-      int count = linux.callRepeatable(Call.SENDTO, fd, output.address(), length, flags, 0);
+      // A socket tells its error once, so a second try would miss a refusal.
+      int count = linux.call(Call.SENDTO, fd, output.address(), length, flags, 0);
       if (count < 0) {
         return count == -Linux.EAGAIN ? 0 : count;
       }
