@@ -81,6 +81,10 @@ Printing a page back went through its 32 blocks in turn, row by row, and missed 
 What is left is flat: looking pieces up 28%, cutting lines 17%, reading back 17%, asking the masking 13%, compressing 10% and decompressing 8%.
 By those shares, packing once and having the other two copies check the result would take 3.3 µs for all three in place of 6.0, or 0.16 cores less at the peak. It needs a new exchange between three machines, and was not built. Without the check it would be 2.2, but one bad member could then replace all three copies.
 
+**In the real peak it costs twice that.** Under `bench/peak.py` it took 4.6 µs a record on each of two members and 3.0 to 3.5 on the server, which is **0.74 to 0.82 cores**, or a twelfth of the region's. I had tuned on `VariedRecords`. The peak's commands are longer and more often distinct or secret, and only members ask the masking, so I suspect that. I found this out too late to profile it. Packing once would be worth about twice what I reckoned above, and is the next thing to try.
+
+It does keep up. In [90 s of the peak](audit-hops.md#the-peak-afterwards-and-what-stands-in-the-way) a member's packed files went from 4 to 33, while its files of lines stayed at 4 or 5. Nothing piles up, so a peak of hours should look the same, but none was run. Whether packing lengthens anybody's wait was not measured.
+
 [Searching](audit-searching.md) has since changed too.
 
 ## Masking

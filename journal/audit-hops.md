@@ -52,3 +52,28 @@ Commit 00604a17 rotates five switches every 0.4 s under one load, which the host
 
 I expected the hashing to be worth 0.1 ms, and it is worth nothing that can be seen.
 The journal takes 4 to 9% off a batch. It would need recovery after a loss of power, in the server and in each tool that reads a dead server's disk, so it was not built.
+
+## The peak afterwards, and what stands in the way
+
+`bench/audit_peak.py` of dbf622ee, whose product is that of fda67bc1, in turn with 0.6.0 on 32 EPYC CPUs. **The host was noisy, and every run failed**, with mints refused as `overloaded` and late commands. In the second column the host withheld little while we measured, but 128 CPU-seconds in the whole call.
+
+| | 0.6.0 | fda67bc1 | 0.6.0 | fda67bc1, for 90 s | The limit |
+|---|--:|--:|--:|--:|--:|
+| CPUs withheld | 1.9 | 0.18 | 2.9 | 4.2 | 0.4 |
+| Refused or wrong; late, in thousands | 129; 939 | 38; 330 | 94; 801 | 206; 187 | 0; 0 |
+| Device threads, µs for a request of any kind | 76 | 41 | 76 | 41 | 28.6 |
+| The server's loop, disk and index, µs a record | 6.5 | 7.9 | 6.1 | 6.5 | |
+| The members' threads | 4.5 | 4.4 | 3.8 | 3.4 | |
+| Packing, for three copies | | 12.7 | | 12.2 | |
+| **A record's CPU, over the limit's** | 3.0 | **2.3** | 3.0 | **2.2** | 1 |
+| The same without packing | | 1.9 | | 1.8 | |
+| A cached command's p50 and p99, ms | 3,480; 4,838 | 0.55; 557 | 3,410; 5,331 | 3.7; 2,412 | 0.16; 6.4 |
+| A record's | 3,503; 4,872 | 4.8; 587 | 3,436; 5,358 | 22; 2,486 | 0.16; 6.3 |
+
+A record takes more of a device thread than the average request does, so those ratios are a little low. 0.6.0 was overloaded, which flatters our waits beyond use. Its one fair run on [another day](the-peak-after-the-redesigns.md) had a p50 of 5.3 ms, so I count both waits as missed.
+
+**The CPU's aim of 1.6 is missed.** It allows 46 µs, and the device threads alone take 41. The other 5 would not pay for a batch's two syncs, two sends and wake-ups, which take 10 to 12 µs a record. Halving those needs batches twice as large, which the aim for the wait forbids. And the aim of 20 bytes costs 12 µs more.
+
+**The p50's aim is about 2.4 ms.** A request's own path is 0.4, and a record waits nearly two batches, so a batch would have to take about 1 ms. On this disk one sync is 0.45 of that, and a batch took 1.4 even with a journal on the server. The lane took a tenth off a batch in the log alone, and I could not see it through the noise here.
+
+**The p99 follows a cached command's**, within a tenth in these runs, so it can fall only with the device threads' queues and the server's collections.

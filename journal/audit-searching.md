@@ -78,5 +78,5 @@ With 300 servers' files, a search by key took 0.006 to 0.08 s, and 0.01 to 0.09 
 | A busy engineer | 5,872 | 2.3, 2.0, 1.9 |
 | A word that is nowhere | 0 | 12.4, 11.4, 11.0 |
 
-**So the command does not keep to 1 s, and the log's size is not why.** A search that a member answers in 0.006 s takes 0.9 to 1.1. That goes to the command's start, and to the round trips by which a search first learns that no region holds a deposit or has lost records. I did not split it further. Each later page of results is another round trip to every region.
+**So the command does not keep to 1 s, and the log's size is not why.** A search that a member answers in 0.006 s takes 0.9 to 1.1. On an almost empty lab, by dbf622ee, the call to the API took 0.26 s on an open connection, which is three round trips between regions, and the command took 0.93 to 0.95. So 0.7 s is the command's own start, connection and sign-in. Each later page of results is another round trip to every region.
 A word takes nearly twice a member's time, because a page ends when the slower member's second is up, and the quicker one then repeats what it had read beyond that. That is my reading of the code, and was not measured.
