@@ -1,7 +1,9 @@
 package latchkey.simulation.machine;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import latchkey.link.Identity;
@@ -11,7 +13,16 @@ import latchkey.link.LinkException;
 import latchkey.runtime.Loop;
 
 /** One process's calls. A service that fails has a bug, and ends the run. */
-public record SimulatedLink(Network network, SimulatedProcess caller) implements Link {
+public record SimulatedLink(
+    Network network, SimulatedProcess caller, Map<SimulatedProcess, Long> transferEndedAtMs)
+    implements Link {
+  /** A shorter reply holds up no other, so it earns them no time. */
+  private static final int LONG_BYTES = 64 << 10;
+
+  public SimulatedLink(Network network, SimulatedProcess caller) {
+    this(network, caller, new HashMap<>());
+  }
+
   @Override
   public CompletableFuture<byte[]> call(
       String processId, Lane lane, byte[] request, long timeoutMs) {
@@ -68,14 +79,16 @@ public record SimulatedLink(Network network, SimulatedProcess caller) implements
       Function<SimulatedProcess, CompletableFuture<byte[]>> work,
       long timeoutMs) {
     network.scheduler().note(Arrays.hashCode(request));
-    return call(
-        network.machine(processId).process(),
-        request.length,
+    SimulatedProcess to = network.machine(processId).process();
+    if (lane != Lane.BULK) {
+      return call(to, request.length, work, timeoutMs);
+    }
+    Function<SimulatedProcess, CompletableFuture<byte[]>> unlessLost =
         callee ->
-            lane == Lane.BULK && caller.machine().losesBulkTo(callee.machine())
+            caller.machine().losesBulkTo(callee.machine())
                 ? new CompletableFuture<>()
-                : work.apply(callee),
-        timeoutMs);
+                : work.apply(callee);
+    return new Exchange<>(to, unlessLost, timeoutMs, true).begin(request.length);
   }
 
   /** Does the work on the callee's loop, and brings back its result. */
@@ -84,24 +97,43 @@ public record SimulatedLink(Network network, SimulatedProcess caller) implements
       int requestBytes,
       Function<SimulatedProcess, CompletableFuture<T>> work,
       long timeoutMs) {
-    var exchange = new Exchange<>(callee, work, timeoutMs);
-    network.send(caller.machine(), callee.machine(), requestBytes, exchange::arrive);
-    return exchange.result;
+    return new Exchange<>(callee, work, timeoutMs, false).begin(requestBytes);
   }
 
   private final class Exchange<T> {
     final CompletableFuture<T> result = new CompletableFuture<>();
     final SimulatedProcess callee;
     final Function<SimulatedProcess, CompletableFuture<T>> work;
-    final Loop.Timer timeout;
+    final long timeoutMs;
+    final boolean isATransfer;
+    Loop.Timer timeout;
 
     Exchange(
         SimulatedProcess callee,
         Function<SimulatedProcess, CompletableFuture<T>> work,
-        long timeoutMs) {
+        long timeoutMs,
+        boolean isATransfer) {
       this.callee = callee;
       this.work = work;
-      timeout = caller.schedule(timeoutMs, () -> fail("timed out"));
+      this.timeoutMs = timeoutMs;
+      this.isATransfer = isATransfer;
+      timeout = caller.schedule(timeoutMs, this::timeOut);
+    }
+
+    CompletableFuture<T> begin(int requestBytes) {
+      network.send(caller.machine(), callee.machine(), requestBytes, this::arrive);
+      return result;
+    }
+
+    /** As on a real link, a transfer's time starts again when a long one ahead of it ends. */
+    void timeOut() {
+      Long endedAtMs = isATransfer ? transferEndedAtMs.get(callee) : null;
+      long leftMs = endedAtMs == null ? 0 : endedAtMs + timeoutMs - caller.monotonicMs();
+      if (leftMs > 0) {
+        timeout = caller.schedule(leftMs, this::timeOut);
+      } else {
+        fail("timed out");
+      }
     }
 
     void arrive() {
@@ -129,6 +161,9 @@ public record SimulatedLink(Network network, SimulatedProcess caller) implements
               caller.receive(
                   () -> {
                     timeout.cancel();
+                    if (isATransfer && bytes >= LONG_BYTES && !result.isDone()) {
+                      transferEndedAtMs.put(callee, caller.monotonicMs());
+                    }
                     outcome.run();
                   }));
     }
