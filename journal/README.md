@@ -70,6 +70,7 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [The device path has no one large item left](no-one-large-item.md)
 - [Device threads that follow the load](threads-that-follow-the-load.md)
 - [A woken server denies good commands at the peak](a-woken-server-at-the-peak.md)
+- [The device path against its targets](the-device-path-against-its-targets.md)
 - [The storms on one machine](the-storms-on-one-machine.md)
 - [A policy before its first request, and after an edit](a-policy-before-its-first-request.md)
 - [Masking in one pass](masking-in-one-pass.md)

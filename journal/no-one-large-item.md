@@ -60,9 +60,9 @@ A call that keeps `errno` slices a memory segment. That was a fifth of the devic
 | Tell the compiler the segment's exact class (77fbb8d2) | 19 |
 | **Do not keep `errno` in the frequent calls** (7f951b49) | Only calls that fail leave any |
 
-`accept`, `send` and `epoll_wait` are made again if they fail, to learn why. A `recv` that fails counts as empty, since a broken stream gives its end next.
+`accept` is made again if it fails, to learn why. So were `send` and `epoll_wait`, [which was wrong](the-device-path-against-its-targets.md#two-faults-of-the-system-calls-without-garbage), and the figures here are from before that was undone. A `recv` that fails counts as empty, since a broken stream gives its end next.
 
-With one short line on IOS, a cached command now leaves about 80 bytes, and its record about 150. Those are from 75 and 125 samples of an allocation profiler. A record's are its header, its receipt, a callback, and a lambda inside the metrics library.
+With one short line on IOS, a cached command then left about 80 bytes, and its record about 150. Those are from 75 and 125 samples of an allocation profiler. A record's are its header, its receipt, a callback, and a lambda inside the metrics library.
 
 ## An edit of a grant
 

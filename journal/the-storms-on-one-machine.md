@@ -2,14 +2,18 @@
 
 ## The retransmit storm
 
-Each run is `retransmit-storm.json --wan-rtt 80ms` with a fresh seed, alone on 32 EPYC CPUs. **Both failed.** Neither gave a wrong permit.
+Each run is `retransmit-storm.json --wan-rtt 80ms` with a fresh seed, alone on 32 EPYC CPUs. **All three failed.** None gave a wrong permit.
 
 | Commit, seed | CPU-seconds withheld | Mints refused with no excuse | Good commands denied | Cores: servers, stores, load |
 |---|--:|--:|--:|---|
 | 99ff6597, 963893591 | 70 | 12,787 | 9 | 10.4, 5.2, 10.2 |
 | 334dbf64, 904101845 | 31 | 7,715 | 2 | 10.3, 5.3, 9.8 |
+| 42060239, 676929811 | **2,656** | 563,070 | 97 | 5.4, 2.5, 4.9 |
 
-The denials have [an entry of their own](a-woken-server-at-the-peak.md).
+The first two runs' denials have [an entry of their own](a-woken-server-at-the-peak.md). In the third the host withheld two fifths of the machine, commands took up to 13 s, and a fifth of the sessions completed.
+Its denials that we read came at 17 to 23 s, before any fault, as `overloaded`, `no_lease` and `no_store`. It does not show whether the woken server is mended.
+
+`peak-in-one-region.json` **passed** at 42060239 (seed 43250653, 2 CPU-seconds withheld), with no mint refused and a command's p99 of 13 ms. `heal-flood.json` and `half-failures.json` were **not run**.
 
 ## Why mints are refused
 
