@@ -71,3 +71,5 @@ A server that handles one request at each wake-up cannot be cheap on these machi
 | Deny an ended shell without asking its shard | Up to 15 | A new login may have its line. Most such commands are the drill's probes |
 
 An idle server took 6.4 after that load, of which the loop had 3.3 and the audit's questions 1.6. One that has never had a load runs its polls in the interpreter, and took 13 to 18 in its first minute, with no start-up cache. [The reasons](an-idle-server.md) stand.
+
+**Fifteen shards are still not measured.** We grew a region to 15 on four CPUs, and its 42 new members had not finished when our time ran out. `bench/crowd.py --shards 15` needs a larger machine, and has not been run.
