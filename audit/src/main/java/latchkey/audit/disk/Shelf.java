@@ -76,7 +76,7 @@ public final class Shelf implements Holder, Closeable {
   private final ExecutorService packer =
       Executors.newSingleThreadExecutor(Priority.lowered(threads("pack")));
   private final ScheduledThreadPoolExecutor tidier =
-      new ScheduledThreadPoolExecutor(1, Priority.lowered(threads("tidy")));
+      new ScheduledThreadPoolExecutor(1, latchkey.audit.Hops.on('N') ? threads("tidy") : Priority.lowered(threads("tidy")));
   private volatile @Nullable Tidying tidying;
   private volatile Sifter.Masking masking = Sifter.Masking.UNKNOWN;
 
