@@ -215,7 +215,7 @@ def measure(
     }
     requests = next(float(row.split()[1][:-2]) for row in rows if row.startswith("requests"))
     figures["us_per_request"] = round(1e6 * figures["cores"] / max(1, requests), 1)
-    shares = [f"{name} {it}" for name, it in cores.items() if it >= figures["cores"] / 80]
+    shares = [f"{name} {it}" for name, it in cores.items() if it >= figures["cores"] / 500]
     print(f"{title}: {figures}", ", ".join(shares), *rows, sep="\n", flush=True)
     for row in rows:
         if not row.startswith("second"):

@@ -51,6 +51,7 @@ public final class HolderService implements Service {
 
   @Override
   public CompletableFuture<byte[]> handle(Identity caller, byte[] bytes) {
+    long ns = System.nanoTime();
     AuditRequest request = AuditRequest.decode(bytes);
     if (!caller.region().equals(region)
         && !(asksOnly(request) && caller.kind() == Identity.Kind.SERVER)) {
@@ -66,7 +67,7 @@ public final class HolderService implements Service {
       case AuditRequest.Keep(Batch batch, boolean vital) ->
           own.keep(batch, vital).thenApply(_ -> took(caller, batch.ranges()));
       case AuditRequest.Append(Piece piece, boolean vital) ->
-          own.append(piece, vital).thenApply(_ -> took(caller, piece.ranges()));
+          own.append(piece, vital).thenApply(_ -> { byte[] r = took(caller, piece.ranges()); Hops.note(caller.kind() == Identity.Kind.SERVER ? "inMember" : "!second", ns); return r; });
       case AuditRequest.TakeStock() -> stock().thenApply(AuditRequest.STOCK::encode);
       case AuditRequest.Read(Ranges wanted) ->
           own.read(wanted).thenApply(AuditRequest.BATCH::encode);

@@ -104,7 +104,8 @@ final class Keeper {
       }
       reportedUntilMs = Long.MAX_VALUE;
       wakesForOwn = first.isEmpty();
-      own.keep(batch, vital).whenComplete((_, failure) -> ownEnded(failure));
+      long ns = Hops.note("format", Hops.startedNs);
+      own.keep(batch, vital).whenComplete((_, failure) -> { Hops.note("own", ns); ownEnded(failure); });
       Piece piece = streams ? outflow.pack(batch) : null;
       first.forEach(member -> ask(member, piece));
       return kept;
@@ -154,10 +155,12 @@ final class Keeper {
     }
 
     void ask(Member member, @Nullable Piece piece) {
+      long ns = System.nanoTime();
       outflow
           .send(member, piece, batch, vital)
           .whenComplete(
               (_, failure) -> {
+                Hops.note("member", ns);
                 hearOwn();
                 if ((expected.remove(member) || overdue.remove(member)) && failure != null) {
                   member.shun();

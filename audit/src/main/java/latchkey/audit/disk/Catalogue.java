@@ -199,7 +199,9 @@ final class Catalogue {
     if (volume.hasUnreadableEnd()) {
       putAside(source, "only its start could be read, which is now in " + nameOf(archive));
     } else {
+      long ns = System.nanoTime();
       Files.delete(source);
+      latchkey.audit.Hops.note("!delete", ns);
       Files.deleteIfExists(Sums.beside(source));
     }
   }

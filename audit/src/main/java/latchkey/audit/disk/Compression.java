@@ -40,7 +40,9 @@ final class Compression {
     Files.deleteIfExists(draft);
     Files.createFile(draft, RotatingFile.PERMISSIONS);
     try {
+      long ns = System.nanoTime();
       DurableFile.writeDraft(draft, out -> write(volume, out, markSorted));
+      latchkey.audit.Hops.note("!archive", ns);
       if (!volume.isAtRest()) {
         return;
       }

@@ -60,6 +60,7 @@ final class Journal {
   // These are guarded by this object's lock.
   private @Nullable Part current;
   private long parts;
+  private @Nullable StandIn standIn;
 
   // These are guarded by the lock of settling.
   private @Nullable Part retired;
@@ -82,7 +83,14 @@ final class Journal {
       for (JournalEntry entry : entries) {
         current.segments.add(entry.segment());
       }
-      current.file.append(JournalEntry.encode(entries));
+      long ns = System.nanoTime();
+      if (latchkey.audit.Hops.on('R')) {
+        standIn = standIn == null ? new StandIn(folder.resolve(".ring")) : standIn;
+        standIn.commit(JournalEntry.encode(entries).remaining());
+      } else {
+        current.file.append(JournalEntry.encode(entries));
+      }
+      latchkey.audit.Hops.note("memberSync", ns);
       current.hasFailed = false;
       return true;
     } catch (IOException _) {
@@ -114,6 +122,7 @@ final class Journal {
     if (part == null) {
       return;
     }
+    long ns = System.nanoTime();
     part.file.close();
     if (syncHasFailed) {
       replay(List.of(part.file.path()));
@@ -125,6 +134,7 @@ final class Journal {
     syncHasFailed = false;
     Files.deleteIfExists(part.file.path());
     retired = null;
+    latchkey.audit.Hops.note("!journal", ns);
   }
 
   /** Call it before any segment of an earlier process is read. */

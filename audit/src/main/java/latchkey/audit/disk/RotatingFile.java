@@ -42,6 +42,7 @@ final class RotatingFile implements Closeable {
   private final Scratch scratch = new Scratch();
   private final Sums sums = new Sums();
   private @Nullable OpenFile current;
+  private @Nullable StandIn standIn;
   private @Nullable Inherited inherited;
 
   /** Where the lines that are known to be synced end, once the file has been opened. */
@@ -83,7 +84,14 @@ final class RotatingFile implements Closeable {
           at += file.channel().write(lines);
         }
       }
-      Syncs.force(file.channel(), false);
+      long ns = System.nanoTime();
+      if (latchkey.audit.Hops.on('J')) {
+        standIn = standIn == null ? new StandIn(catalogue.folder().resolve(".ring")) : standIn;
+        standIn.commit((int) (at - end) / 8);
+      } else {
+        Syncs.force(file.channel(), false);
+      }
+      latchkey.audit.Hops.note("ownSync", ns);
       if (!file.isInPlace(at)) {
         displaced = true;
         throw new IOException(file.path() + " has been moved or changed");
@@ -113,10 +121,12 @@ final class RotatingFile implements Closeable {
   /** Does nothing to an empty file. */
   void rotate() throws IOException {
     if (open() > 0) {
+      long ns = System.nanoTime();
       close();
       catalogue.closeLive();
       end = 0;
       current();
+      latchkey.audit.Hops.note("!rotate", ns);
     }
   }
 

@@ -64,6 +64,7 @@ final class GroupCommit implements AutoCloseable {
     int records;
     int awaited;
     long startedMs;
+    long ns;
   }
 
   private final Loop loop;
@@ -241,7 +242,10 @@ final class GroupCommit implements AutoCloseable {
   }
 
   private void start(long nowMs) {
+    latchkey.audit.Hops.note("cycle", latchkey.audit.Hops.startedNs);
+    latchkey.audit.Hops.startedNs = System.nanoTime();
     Group group = gather();
+    group.ns = latchkey.audit.Hops.startedNs;
     group.startedMs = nowMs;
     underWay++;
     underWayBytes.addAndGet(group.bytes);
@@ -249,6 +253,7 @@ final class GroupCommit implements AutoCloseable {
     completedFuture(group.trays)
         .thenCompose(writer::write)
         .whenComplete((_, failure) -> answer(group, failure));
+    latchkey.audit.Hops.note("toFlush", group.ns);
   }
 
   /** Takes a tray from each inbox, and does so again while a backlog leaves the group small. */
@@ -273,6 +278,7 @@ final class GroupCommit implements AutoCloseable {
 
   /** For any thread. It looks for other senders first, since a lone one sends again at once. */
   private void answer(Group group, @Nullable Throwable failure) {
+    latchkey.audit.Hops.note("batch", group.ns);
     boolean othersWait = inboxes.stream().anyMatch(Inbox::isAwaited);
     if (failure == null) {
       noteSuccess();

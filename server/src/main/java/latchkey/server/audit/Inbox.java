@@ -62,7 +62,8 @@ final class Inbox {
   /** Gives back a tray that was taken. The inbox's thread is woken only if somebody waits there. */
   void settle(Tray tray, boolean kept) {
     if (tray.hasWaiters) {
-      home.execute(() -> settleHere(tray, kept));
+      long ns = System.nanoTime();
+      home.execute(() -> { long n = latchkey.audit.Hops.note("toDevice", ns); settleHere(tray, kept); latchkey.audit.Hops.note("settle", n); });
     } else {
       settleHere(tray, kept);
     }
