@@ -25,6 +25,11 @@ public final class Hops {
     return VARIANT.indexOf(letter) >= 0;
   }
 
+  /** With the variant S, five switches take turns. Otherwise this is 0. */
+  public static int slot() {
+    return on('S') ? (int) (System.nanoTime() / 400_000_000L % 5) : 0;
+  }
+
   public static long note(String hop, long sinceNs) {
     long now = System.nanoTime();
     if (FOLDER != null) {

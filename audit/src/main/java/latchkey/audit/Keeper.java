@@ -41,7 +41,7 @@ final class Keeper {
   }
 
   private static RemoteHolder reach(Member member, Channel channel) {
-    boolean hasOwnLane = Feature.RECORDS_LANE.isOnAt(channel.level().getAsInt());
+    boolean hasOwnLane = Feature.RECORDS_LANE.isOnAt(channel.level().getAsInt()) && Hops.slot() != 1 && Hops.slot() != 2;
     return new RemoteHolder(
         channel.link(), member.holder.id(), hasOwnLane ? Lane.RECORDS : Lane.AUDIT);
   }

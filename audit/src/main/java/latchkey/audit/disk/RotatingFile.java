@@ -43,6 +43,7 @@ final class RotatingFile implements Closeable {
   private final Sums sums = new Sums();
   private @Nullable OpenFile current;
   private @Nullable StandIn standIn;
+  private @Nullable FileChannel twin;
   private @Nullable Inherited inherited;
 
   /** Where the lines that are known to be synced end, once the file has been opened. */
@@ -85,7 +86,13 @@ final class RotatingFile implements Closeable {
         }
       }
       long ns = System.nanoTime();
-      if (latchkey.audit.Hops.on('J')) {
+      if (latchkey.audit.Hops.on('S') && latchkey.audit.Hops.slot() != 4) {
+        twin = twin != null ? twin : FileChannel.open(catalogue.folder().resolve(".twin"), CREATE, java.nio.file.StandardOpenOption.APPEND);
+        for (Batch batch : batches) {
+          twin.write(scratch.bytesOf(batch.lines()));
+        }
+        twin.force(false);
+      } else if (latchkey.audit.Hops.on('J') || latchkey.audit.Hops.on('S')) {
         standIn = standIn == null ? new StandIn(catalogue.folder().resolve(".ring")) : standIn;
         standIn.commit((int) (at - end) / 8);
       } else {

@@ -102,7 +102,9 @@ public final class Notary {
    */
   public void wrote(Written written) {
     wroteAtMs = nowMs();
-    if (!unhashed.isEmpty()) {
+    if (latchkey.audit.Hops.slot() == 2) {
+      hashSettled();
+    } else if (!unhashed.isEmpty()) {
       loop.schedule(0, this::hashSettled);
     }
     unhashed.add(new Unhashed(written, false));

@@ -86,7 +86,7 @@ final class GroupCommit implements AutoCloseable {
   private volatile long spacedUntilMs = LONG_AGO;
   private volatile long timerAtMs = NEVER;
   private final Spacing spacing = new Spacing();
-  private int underWay;
+  private volatile int underWay;
 
   // This object's lock guards these.
   private long lost;
@@ -201,6 +201,9 @@ final class GroupCommit implements AutoCloseable {
   private long startMs(long dueMs, boolean isUrgent) {
     long waitingBytes = unstoredBytes.get() - underWayBytes.get();
     if (closed || waitingBytes >= FULL_BYTES) {
+      return LONG_AGO;
+    }
+    if (latchkey.audit.Hops.slot() == 3 && underWay == 1 && waitingBytes >= AMPLE_BYTES) {
       return LONG_AGO;
     }
     long readyMs = waitingBytes >= CROWD_BYTES ? LONG_AGO : dueMs;
