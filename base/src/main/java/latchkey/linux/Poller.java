@@ -215,8 +215,7 @@ public final class Poller implements Executor, AutoCloseable {
     int ready;
     if (timeoutUs % 1000 == 0) {
       ready =
-          linux.callRepeatable(
-              Call.EPOLL_PWAIT, epoll, events.address(), MAX_EVENTS, timeoutUs / 1000, 0);
+          linux.call(Call.EPOLL_PWAIT, epoll, events.address(), MAX_EVENTS, timeoutUs / 1000, 0);
     } else {
       Linux.writeTimespec(timeoutUs, argument);
       ready =
