@@ -58,6 +58,7 @@ public final class Poller implements Executor, AutoCloseable {
   private final int alarm =
       Linux.checked("eventfd", linux.call(Call.EVENTFD2, 0, Linux.NONBLOCK_CLOEXEC, 0));
   private boolean closed;
+  private long lastSleepNs;
 
   public Poller() {
     // Each write is an edge, so the counter need never be read.
@@ -90,6 +91,15 @@ public final class Poller implements Executor, AutoCloseable {
       Linux.checked(
           "epoll_ctl", linux.call(Call.EPOLL_CTL, epoll, change, fd, argument.address(), 0));
       interests[fd] = interest;
+    }
+  }
+
+  /** Stops watching a descriptor, if it did, and leaves closing it to somebody else. */
+  public void forget(int fd) {
+    Watcher watcher = fd < watchers.length ? watchers[fd] : null;
+    if (watcher != null) {
+      watch(fd, watcher, 0);
+      watchers[fd] = null;
     }
   }
 
@@ -128,7 +138,9 @@ public final class Poller implements Executor, AutoCloseable {
   public boolean pollDescriptors(long timeoutUs) {
     // Raised before the tasks are looked at, so a task is either seen here or sounds the alarm.
     asleep.set(true);
+    long startNs = System.nanoTime();
     int ready = await(tasks.isEmpty() ? timeoutUs : 0);
+    lastSleepNs = System.nanoTime() - startNs;
     asleep.set(false);
     for (int i = 0; i < ready; i++) {
       Watcher watcher = watchers[events.get(JAVA_INT, (long) i * EVENT_BYTES + DATA_OFFSET)];
@@ -137,6 +149,11 @@ public final class Poller implements Executor, AutoCloseable {
       }
     }
     return ready == MAX_EVENTS;
+  }
+
+  /** How long the last poll was in the kernel. */
+  public long lastSleepNs() {
+    return lastSleepNs;
   }
 
   /**

@@ -84,9 +84,7 @@ final class Admission {
       if (sender == null) {
         return null;
       }
-      if (open.incrementAndGet() > room) {
-        book(block);
-      }
+      takeOver();
       if (isOverALimit(sender)) {
         release(sender);
         clients.complain(sender.address, "too many connections");
@@ -97,6 +95,17 @@ final class Admission {
 
     void release(Sender sender) {
       sender.release();
+      giveUp();
+    }
+
+    /** Counts a connection that another thread has given up. Nobody did while it was on its way. */
+    void takeOver() {
+      if (open.incrementAndGet() > room) {
+        book(block);
+      }
+    }
+
+    void giveUp() {
       if (room - open.decrementAndGet() >= 2 * block - 1) {
         book(-block);
       }

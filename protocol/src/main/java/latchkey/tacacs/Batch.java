@@ -12,7 +12,7 @@ import latchkey.linux.Ring;
  */
 final class Batch implements AutoCloseable {
   /** The first reply waits for this many reads and decisions: about a tenth of a millisecond. */
-  static final int MAX_SOCKETS = Ring.ENTRIES;
+  private static final int MAX_SOCKETS = Ring.ENTRIES;
 
   /** In a smaller batch, few replies could share a call, and a plain send costs less. */
   private static final int FEWEST_FOR_THE_RING = 8;

@@ -41,6 +41,11 @@ public interface Client {
   /** Whether nothing that is known speaks against the request. That is too little to act on. */
   boolean seemsGood(Request request);
 
+  /** The permit that {@link #authorize} would give now with no wait, or null. */
+  default @Nullable AuthorizationReply promptPermit(Request request) {
+    return null;
+  }
+
   /** The answer to an authorization whose decision would come too late. */
   AuthorizationReply outOfTime();
 

@@ -70,6 +70,11 @@ public final class Connection {
     return exchanges.isEmpty();
   }
 
+  /** Whether it is held open, and only waits for the next exchange. */
+  boolean isAtRest() {
+    return phase == Phase.SHARED && isSettled();
+  }
+
   /** Takes every whole packet. The caller keeps the rest, and offers it again with more. */
   public void receive(ByteBuffer in) {
     try {

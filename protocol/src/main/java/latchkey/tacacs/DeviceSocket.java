@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>What the connection asks for is done in the next {@link #write}. So replies share a system
  * call, and the last one shares a packet with the close. Once it is closed with nothing owed, its
- * worker uses it for another socket.
+ * worker uses it for another socket. A held one may pass to another worker while nothing is owed.
  */
 final class DeviceSocket implements Transport, Poller.Watcher {
   private static final Logger LOG = LoggerFactory.getLogger(DeviceSocket.class);
@@ -27,10 +27,10 @@ final class DeviceSocket implements Transport, Poller.Watcher {
   /** Holds a denial with its message, or a few permits. */
   private static final int OWN_REPLY_BYTES = 116;
 
-  private final Worker worker;
   private final Connection connection;
   private final ByteQueue unread = new ByteQueue();
   private final ByteQueue unsent = new ByteQueue(OWN_REPLY_BYTES);
+  private Worker worker;
   private int fd;
   private Sender sender;
   private long heldBytes;
@@ -217,7 +217,31 @@ final class DeviceSocket implements Transport, Poller.Watcher {
     account();
     if (isSpare) {
       worker.keepSpare(this);
+    } else if (!closed && connection.isAtRest() && unread.isEmpty() && unsent.isEmpty()) {
+      moveTo(worker.homeOf(fd));
     }
+  }
+
+  /** This thread must not touch it afterward. */
+  private void moveTo(Worker home) {
+    if (!home.equals(worker)) {
+      assert heldBytes == 0;
+      worker.poller.forget(fd);
+      worker.admission.giveUp();
+      home.receive(this);
+    }
+  }
+
+  /** On its new thread. */
+  void arriveAt(Worker home) {
+    worker = home;
+    worker.admission.takeOver();
+    closing |= worker.isToRefuse;
+    write();
+  }
+
+  int fd() {
+    return fd;
   }
 
   /** Notes what this connection holds, and closes connections until the thread is within bounds. */

@@ -146,15 +146,22 @@ final class Exchanges {
       Header header, ByteBuffer body, byte[] key, Request request, Client client, boolean newest) {
     try {
       Relay relay = client.relay();
+      boolean isRelayed = relay != null && relay.takes(request.caller().user());
       CompletableFuture<AuthorizationReply> decision =
-          relay != null && relay.takes(request.caller().user())
+          relay != null && isRelayed
               ? relay.authorize(request.copy(), forAnotherServer(header, body, key, request, relay))
               : MandatoryArguments.authorize(request, client);
       if (!decision.isDone()) {
         Request kept = request.copy();
         transport
             .deadlines()
-            .add(transport, newest, decision, client::outOfTime, () -> client.seemsGood(kept));
+            .add(
+                transport,
+                newest,
+                decision,
+                () ->
+                    isRelayed ? client.outOfTime() : MandatoryArguments.atTheDeadline(kept, client),
+                () -> client.seemsGood(kept));
       }
       return decision;
     } catch (RuntimeException e) {

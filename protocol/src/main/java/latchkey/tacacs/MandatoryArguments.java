@@ -24,6 +24,15 @@ final class MandatoryArguments {
     return client.authorize(request).thenApply(reply -> narrowed(reply, handled));
   }
 
+  /** What a request waited for may have come, though its own decision is far back in a queue. */
+  static AuthorizationReply atTheDeadline(Request request, Client client) {
+    AuthorizationReply permit = client.promptPermit(request);
+    if (permit == null) {
+      return client.outOfTime();
+    }
+    return request.requiresMoreThan(HANDLED) ? narrowed(permit, request.named(HANDLED)) : permit;
+  }
+
   private static AuthorizationReply narrowed(AuthorizationReply reply, List<String> handled) {
     if (reply.status() != AuthorizationReply.Status.PASS_ADD) {
       return reply;

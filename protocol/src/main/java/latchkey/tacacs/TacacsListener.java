@@ -14,20 +14,19 @@ import latchkey.linux.Sockets.Option;
 /**
  * A TCP port, and the threads that serve it.
  *
- * <p>Each usual thread has listening sockets of its own, and the kernel deals connections among
- * them. Their queues add up when every device turns to this server at once. A queue that overflowed
- * would leave some devices retrying until they timed out, while later ones were served. A {@link
- * Threads spare thread} has none, and takes from the queue of a thread that calls it.
+ * <p>The port has many listening sockets, among which the kernel deals connections, and the threads
+ * that are {@linkplain Crew on duty} share those out. Their queues add up when every device turns
+ * to this server at once. A queue that overflowed would leave some devices retrying until they
+ * timed out, while later ones were served.
  */
 public final class TacacsListener implements AutoCloseable {
-  /** The usual net.core.somaxconn, which caps each queue. */
-  private static final int QUEUE_LENGTH = 4096;
+  /** Each queues 4,096 connections, at the usual net.core.somaxconn. */
+  private static final int FEWEST_DOORS = 16;
 
-  private static final int QUEUED_CONNECTIONS = 65_536;
+  /** Most numbers of threads can share so many out evenly. */
+  private static final int DOORS_OF_A_CREW = 24;
 
-  /** The spare ones are first, so that they stop before a listening socket is closed. */
   private final List<Worker> workers;
-
   private final List<Integer> listening;
   private final Sockets sockets;
   private final int port;
@@ -62,31 +61,35 @@ public final class TacacsListener implements AutoCloseable {
       Threads threads,
       long maxHeldBytes)
       throws IOException {
-    var admission = new Admission(clients, quota, maxOfOne, threads.all());
+    var admission = new Admission(clients, quota, maxOfOne, threads.most());
     var sockets = new Sockets();
     var opened = new ArrayList<Integer>();
     var workers = new ArrayList<Worker>();
-    int each = Math.ceilDiv(QUEUED_CONNECTIONS, QUEUE_LENGTH * threads.usual());
+    int fewestDoors = threads.least() < threads.most() ? DOORS_OF_A_CREW : FEWEST_DOORS;
+    int doors = threads.usual() * Math.ceilDiv(fewestDoors, threads.usual());
     try {
       InetAddress host = sockets.widened(address.getAddress());
       int port = address.getPort();
-      for (int i = 0; i < threads.usual() * each; i++) {
+      for (int i = 0; i < doors; i++) {
         opened.add(Linux.checked("socket", sockets.open(Sockets.Type.TCP, host)));
         port = listen(sockets, opened.getLast(), new InetSocketAddress(host, port), i == 0);
       }
-      long bytesEach = maxHeldBytes / threads.all();
-      for (int i = 0; i < threads.all(); i++) {
-        int nth = i - threads.spare();
-        List<Integer> own = nth < 0 ? List.of() : opened.subList(nth * each, (nth + 1) * each);
-        List<Worker> spare = List.copyOf(workers.subList(0, nth < 0 ? 0 : threads.spare()));
+      var crew =
+          new Crew(
+              threads,
+              () -> workers.stream().mapToLong(Worker::busyNs).sum(),
+              _ -> workers.forEach(Worker::wake),
+              System.nanoTime());
+      long bytesEach = maxHeldBytes / threads.most();
+      for (int i = 0; i < threads.most(); i++) {
         workers.add(
-            new Worker("tacacs-" + i, own, spare, clients, admission.ofThread(i), bytesEach));
+            new Worker(i, workers, crew, opened, clients, admission.ofThread(i), bytesEach));
       }
+      workers.forEach(Worker::start);
       return new TacacsListener(workers, opened, sockets, port);
     } catch (UncheckedIOException e) {
-      workers.forEach(Worker::stop); // each closes its own sockets
-      long withDoors = Math.max(0, workers.size() - threads.spare());
-      opened.stream().skip(withDoors * each).forEach(sockets::close);
+      workers.forEach(Worker::discard);
+      opened.forEach(sockets::close);
       throw e.getCause();
     }
   }
@@ -132,8 +135,12 @@ public final class TacacsListener implements AutoCloseable {
   /** Returns once the port and every connection are closed. */
   @Override
   public synchronized void close() {
-    isClosed = true;
-    workers.forEach(Worker::stop);
+    if (!isClosed) {
+      isClosed = true;
+      workers.forEach(Worker::stop);
+      workers.forEach(Worker::closeArrivals);
+      listening.forEach(sockets::close);
+    }
   }
 
   /** Returns the port, which the kernel chooses if the address has none. */

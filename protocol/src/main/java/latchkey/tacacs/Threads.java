@@ -1,27 +1,22 @@
 package latchkey.tacacs;
 
 /**
- * How many threads serve a port. A full thread needs less CPU for each request than one that sleeps
- * between them, so few do the usual work. See journal/device-threads.md.
+ * How many threads serve a port. Between the bounds, {@link Crew} follows the load.
  *
- * @param usual these have the listening sockets
- * @param spare these sleep until connections queue at one of those
+ * @param usual more serve only while these cannot keep up, since the server's other threads need
+ *     CPUs too
  */
-public record Threads(int usual, int spare) {
+public record Threads(int least, int usual, int most) {
   private static final int MOST_USUAL = 8;
-  private static final int MOST = 16;
+  private static final int MOST = 12;
 
   public static Threads exactly(int count) {
-    return new Threads(count, 0);
+    return new Threads(count, count, count);
   }
 
-  /** A server's other threads need the rest, except in an overload. */
+  /** With only one, a costly request would hold up all others. */
   public static Threads forCpus(int cpus) {
-    int usual = Math.clamp(cpus * 3L / 4, Math.min(cpus, 2), MOST_USUAL);
-    return new Threads(usual, Math.min(cpus, MOST) - usual);
-  }
-
-  int all() {
-    return usual + spare;
+    int least = Math.min(cpus, 2);
+    return new Threads(least, Math.clamp(cpus * 3L / 4, least, MOST_USUAL), Math.min(cpus, MOST));
   }
 }

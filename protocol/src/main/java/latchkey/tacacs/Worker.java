@@ -7,32 +7,25 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import latchkey.linux.Host;
-import latchkey.linux.Linux;
 import latchkey.linux.Poller;
 import latchkey.linux.PollingThread;
 import latchkey.linux.Sockets;
 import latchkey.runtime.Backlog;
 import latchkey.tacacs.Senders.Sender;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** One thread, its listening sockets, and the connections that it accepted. */
+/** One thread, its share of the listening sockets, and the connections that it serves. */
 final class Worker {
-  private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
-
   /** As many as one poll serves, so that new and held connections get equal turns. */
   private static final int ACCEPTS_PER_TURN = 256;
 
-  private static final int STREAK_PER_ACCEPT = 2;
-
-  /** Those in the queue have then waited for about a millisecond. */
-  private static final int STREAK_THAT_CALLS_HELP = 16;
-
-  private static final int NOWHERE = -1;
+  /** A poll that returns this soon has not slept. */
+  private static final long SHORTEST_SLEEP_NS = 20_000;
 
   /** One pass enforces every connection's time limits, so none needs a timer. */
   private static final long SWEEP_MS = 1000;
@@ -65,11 +58,10 @@ final class Worker {
   final Holdings<DeviceSocket> holdings;
   private final HeadStart headStart;
   private final List<Door> doors;
-  private final List<Worker> helpers;
-
-  /** The listening socket of another thread's that this one is to empty. */
-  private final AtomicInteger helpsAt = new AtomicInteger(NOWHERE);
-
+  private final int number;
+  private final List<Worker> staff;
+  private final Crew crew;
+  private final Queue<DeviceSocket> arrivals = new ConcurrentLinkedQueue<>();
   private final PollingThread thread;
   private final Deque<DeviceSocket> spareSockets = new ArrayDeque<>();
 
@@ -81,8 +73,10 @@ final class Worker {
   /** See {@link TacacsListener#refuseAll}. */
   volatile boolean isToRefuse;
 
+  long turns;
+  private final AtomicLong busyNs = new AtomicLong();
   private boolean isRefusing;
-  private long turns;
+  private int onDuty;
   private long sampleAtMs = monotonicMs();
 
   /** The gap counts from here, since the process may be paused before the turn ends. */
@@ -94,27 +88,41 @@ final class Worker {
   private long repliesDueMs = Long.MAX_VALUE;
   private long sweepAtMs = monotonicMs() + SWEEP_MS;
 
+  /**
+   * @param staff all the port's threads, which must be there by its {@link #start}
+   */
   Worker(
-      String name,
+      int number,
+      List<Worker> staff,
+      Crew crew,
       List<Integer> listening,
-      List<Worker> helpers,
       Clients clients,
       Admission.Tally admission,
       long maxHeldBytes) {
-    this.doors = listening.stream().map(Door::new).toList();
-    this.helpers = helpers;
+    this.number = number;
+    this.staff = staff;
+    this.crew = crew;
+    this.doors = listening.stream().map(fd -> new Door(this, fd)).toList();
     this.clients = clients;
     this.deadlines = new Deadlines(clients::pauses, clients::hasALease);
     this.headStart = new HeadStart(clients::pauses, clients::hasALease);
     this.admission = admission;
     this.holdings = new Holdings<>(maxHeldBytes);
-    doors.forEach(door -> door.watch(true));
-    thread = new PollingThread(name, poller, this::turn, this::release);
+    thread = new PollingThread("tacacs-" + number, poller, this::timedTurn, this::release);
+  }
+
+  void start() {
     thread.start();
   }
 
   static long monotonicMs() {
     return NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  /** For one that was never started. */
+  void discard() {
+    batch.close();
+    poller.close();
   }
 
   void stop() {
@@ -125,15 +133,43 @@ final class Worker {
     poller.execute(() -> {});
   }
 
+  /** How long it has been awake. Any thread may ask. */
+  long busyNs() {
+    return busyNs.getOpaque();
+  }
+
   private void release() {
+    doors.forEach(Door::shut); // They are not this thread's to close.
     admission.releaseAll();
     batch.close();
   }
 
-  private void turn() {
-    if (isRefusing != isToRefuse) {
-      isRefusing = !isRefusing;
-      doors.forEach(door -> door.watch(!isRefusing));
+  private void timedTurn() {
+    long startNs = System.nanoTime();
+    long sleptNs = turn();
+    long endNs = System.nanoTime();
+    busyNs.setOpaque(busyNs() + endNs - startNs - (sleptNs < SHORTEST_SLEEP_NS ? 0 : sleptNs));
+    crew.review(endNs);
+  }
+
+  /** Those on duty share the doors out. For a moment, two may watch one. */
+  private void openOwnDoors() {
+    int own = Math.ceilDiv(doors.size(), onDuty);
+    for (int i = 0; i < doors.size(); i++) {
+      if (!isRefusing && i % onDuty == number) {
+        doors.get(i).open(Math.ceilDiv(ACCEPTS_PER_TURN, own));
+      } else {
+        doors.get(i).shut();
+      }
+    }
+  }
+
+  /** Gives the time that it slept. */
+  private long turn() {
+    if (isRefusing != isToRefuse || onDuty != crew.size()) {
+      isRefusing = isToRefuse;
+      onDuty = crew.size();
+      openOwnDoors();
       if (isRefusing) {
         forEachSocket(DeviceSocket::hangUp);
       }
@@ -142,17 +178,12 @@ final class Worker {
     long sleepMs = Math.min(deadlines.settle(startMs), startMs + SWEEP_MS) - startMs;
     if (headStart.isRunning()) {
       LockSupport.parkNanos(MILLISECONDS.toNanos(1));
-      return;
+      return 0;
     }
     turns++;
-    int helped = helpsAt.get();
-    boolean isIdle = lateTasks.isEmpty() && helped == NOWHERE;
-    if (poller.pollDescriptors(isIdle ? MILLISECONDS.toMicros(sleepMs) : 0)) {
+    if (poller.pollDescriptors(lateTasks.isEmpty() ? MILLISECONDS.toMicros(sleepMs) : 0)) {
       // Or each door, with all who wait at it, would count as one among thousands of busy sockets.
       doors.forEach(Door::takeMost);
-    }
-    if (helped != NOWHERE && accept(helped, Batch.MAX_SOCKETS) != 0) {
-      helpsAt.set(NOWHERE);
     }
     batch.serve();
     if (longestWaitMs >= 0) {
@@ -167,6 +198,7 @@ final class Worker {
       sweepAtMs = monotonicMs() + SWEEP_MS;
       sweep();
     }
+    return poller.lastSleepNs();
   }
 
   private void sendLateReplies() {
@@ -210,21 +242,25 @@ final class Worker {
     return waitedMs;
   }
 
-  /** Takes so many connections and gives 0, or else gives the error that ended it. */
-  private int accept(int listening, int count) {
-    for (int taken = 0; taken < count; taken++) {
-      int fd = sockets.accept(listening);
-      if (fd >= 0) {
-        take(fd, sockets.peer());
-      } else if (fd != -Linux.ECONNABORTED) {
-        return -fd;
-      }
-    }
-    return 0;
+  /** The thread on duty that should serve this held connection. */
+  Worker homeOf(int fd) {
+    return staff.get(fd % onDuty);
+  }
+
+  /** Takes over a held connection that its thread has let go of. Any thread may call it. */
+  void receive(DeviceSocket socket) {
+    arrivals.add(socket);
+    poller.execute(() -> arrivals.remove().arriveAt(this));
+  }
+
+  /** Call it once all threads have stopped. */
+  void closeArrivals() {
+    arrivals.forEach(socket -> sockets.close(socket.fd()));
+    arrivals.clear();
   }
 
   /** The request has mostly come already, and is then answered without ever joining the poll. */
-  private void take(int fd, Host peer) {
+  void take(int fd, Host peer) {
     Sender sender = admission.admit(peer);
     if (sender == null) {
       sockets.close(fd);
@@ -240,7 +276,7 @@ final class Worker {
   }
 
   private void sweep() {
-    doors.forEach(door -> door.watch(!isRefusing));
+    openOwnDoors();
     forEachSocket(DeviceSocket::checkTime);
   }
 
@@ -251,69 +287,5 @@ final class Worker {
             action.accept(socket);
           }
         });
-  }
-
-  /** One listening socket, with the connections that the kernel has queued on it. */
-  private final class Door implements Poller.Watcher {
-    private final int listening;
-
-    /**
-     * How many it has taken since it was last found empty. An accept that finds none costs more
-     * than another poll, so it takes one in a turn until this shows that a queue stands.
-     */
-    private int streak;
-
-    private long lastTurn;
-    private boolean isOpen;
-
-    Door(int listening) {
-      this.listening = listening;
-    }
-
-    @Override
-    public void ready() {
-      streak = turns - lastTurn > 1 ? 0 : streak;
-      take(Math.clamp(streak / STREAK_PER_ACCEPT, 1, most()));
-    }
-
-    void takeMost() {
-      take(most());
-    }
-
-    private int most() {
-      return Math.ceilDiv(ACCEPTS_PER_TURN, doors.size());
-    }
-
-    private void take(int expected) {
-      lastTurn = turns;
-      int error = isOpen ? accept(listening, expected) : Linux.EAGAIN;
-      if (error == 0) {
-        streak = Math.min(streak + expected, STREAK_PER_ACCEPT * most());
-        if (streak >= STREAK_THAT_CALLS_HELP) {
-          callHelp();
-        }
-        return;
-      }
-      streak = expected / 2;
-      if (error != Linux.EAGAIN && error != Linux.EINVAL) { // The second, while it refuses all.
-        LOG.warn("TACACS+: no new connections for a second: {}", Linux.describe(error));
-        watch(false);
-      }
-    }
-
-    private void callHelp() {
-      for (int i = 0; i < helpers.size(); i++) {
-        Worker helper = helpers.get(i);
-        if (helper.helpsAt.get() == NOWHERE && helper.helpsAt.compareAndSet(NOWHERE, listening)) {
-          helper.wake();
-          return;
-        }
-      }
-    }
-
-    void watch(boolean wanted) {
-      isOpen = wanted;
-      poller.watch(listening, this, wanted, false);
-    }
   }
 }

@@ -36,6 +36,7 @@ final class FakeDevice implements Clients, Client {
   boolean removed;
   boolean movesOn;
 
+  AuthorizationReply promptPermit;
   Supplier<CompletableFuture<AuthorizationReply>> decision = () -> completedFuture(PERMIT);
 
   @Override
@@ -61,6 +62,11 @@ final class FakeDevice implements Clients, Client {
   @Override
   public boolean seemsGood(Request request) {
     return seemsGood;
+  }
+
+  @Override
+  public AuthorizationReply promptPermit(Request request) {
+    return promptPermit;
   }
 
   @Override

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import latchkey.runtime.Patience;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -69,53 +70,46 @@ class TacacsListenerTest {
   }
 
   @Test
-  void aSpareThreadServesOnlyWhileConnectionsQueue() throws Exception {
+  void heldConnectionsSpreadToThreadsThatJoin() throws Exception {
+    int held = 32;
     var sockets = new ArrayList<Socket>();
-    var allQueued = new CompletableFuture<Void>();
-    var helped = new CompletableFuture<Void>();
     Set<Thread> threads = ConcurrentHashMap.newKeySet();
-    device.decision =
-        () -> {
-          threads.add(Thread.currentThread());
-          return CompletableFuture.completedFuture(PERMIT);
-        };
     var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    int queued = 1600; // A hundred for each listening socket.
-    int most = 2 * queued;
-    try (var port = TacacsListener.open(anyPort, device, () -> most, most, new Threads(1, 1))) {
-      for (int i = 0; i < 50; i++) {
-        try (var socket = new Socket(anyPort.getAddress(), port.port(), ADDRESS, 0)) {
-          socket.getOutputStream().write(opening(SHOW, 1, false));
-          assertThat(lastReply(socket)).isEqualTo(PERMIT);
-        }
+    try (var port = TacacsListener.open(anyPort, device, () -> held, held, new Threads(1, 1, 3))) {
+      for (int i = 0; i < held; i++) {
+        sockets.add(new Socket(anyPort.getAddress(), port.port(), ADDRESS, 0));
+        ask(sockets.getLast(), opening(SHOW, 1, true));
       }
-      assertThat(threads).hasSize(1);
-
-      var asked = new AtomicInteger();
       device.decision =
           () -> {
-            allQueued.join();
-            if (!threads.contains(Thread.currentThread())) {
-              helped.complete(null);
-            } else if (asked.incrementAndGet() == queued / 2) {
-              helped.join();
-            }
+            threads.add(Thread.currentThread());
+            LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
             return CompletableFuture.completedFuture(PERMIT);
           };
-      for (int i = 0; i < queued; i++) {
-        sockets.add(new Socket(anyPort.getAddress(), port.port(), ADDRESS, 0));
-        sockets.getLast().getOutputStream().write(opening(SHOW, 1, false));
-      }
-      allQueued.complete(null);
 
-      for (Socket socket : sockets) {
-        assertThat(lastReply(socket)).isEqualTo(PERMIT);
+      while (threads.size() < 3) {
+        for (Socket socket : sockets) {
+          socket.getOutputStream().write(opening(SHOW, 2, true));
+        }
+        for (Socket socket : sockets) {
+          assertThat(ask(socket, new byte[0])).isEqualTo(PERMIT);
+        }
       }
-      assertThat(helped).isDone();
+
     } finally {
       for (Socket socket : sockets) {
         socket.close();
       }
+    }
+  }
+
+  @Test
+  void aCommandThatHasBecomePermittedIsNotDeniedAtItsDeadline() throws Exception {
+    device.decision = CompletableFuture::new;
+    device.promptPermit = PERMIT;
+    try (Socket socket = connect(ADDRESS)) {
+      socket.getOutputStream().write(opening(SHOW, 1, false));
+      assertThat(lastReply(socket)).isEqualTo(PERMIT);
     }
   }
 
@@ -374,7 +368,7 @@ class TacacsListenerTest {
     listener.close();
     var owed = new CompletableFuture<AuthorizationReply>();
     var asked = new CompletableFuture<Void>();
-    try (var fixed = TacacsListener.open(address, device, () -> 64, 16, new Threads(3, 1));
+    try (var fixed = TacacsListener.open(address, device, () -> 64, 16, new Threads(2, 3, 4));
         Socket idle = connect(ADDRESS);
         Socket waiting = connect(ADDRESS)) {
       assertThat(ask(idle, opening(SHOW, 1, true))).isEqualTo(PERMIT);
@@ -410,7 +404,8 @@ class TacacsListenerTest {
     var taken = new InetSocketAddress(InetAddress.getLoopbackAddress(), listener.port());
     assertThatIOException()
         .isThrownBy(
-            () -> TacacsListener.open(taken, device, () -> MAX_CONNECTIONS, 1, new Threads(2, 1)))
+            () ->
+                TacacsListener.open(taken, device, () -> MAX_CONNECTIONS, 1, new Threads(1, 2, 3)))
         .withMessageContaining("address already in use");
   }
 
@@ -419,7 +414,7 @@ class TacacsListenerTest {
     int port;
     try (var wide =
         TacacsListener.open(
-            new InetSocketAddress("0.0.0.0", 0), device, () -> 64, 16, new Threads(3, 1))) {
+            new InetSocketAddress("0.0.0.0", 0), device, () -> 64, 16, new Threads(2, 3, 4))) {
       port = wide.port();
       for (int id = 0; id < 50; id++) {
         try (var socket = new Socket(InetAddress.getLoopbackAddress(), port, ADDRESS, 0)) {

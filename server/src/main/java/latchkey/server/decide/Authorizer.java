@@ -84,6 +84,13 @@ public final class Authorizer {
     return ifCached(asker, ofItsLine, command, false);
   }
 
+  /** Whether {@link #commandIfCached} would permit it now. It records nothing. */
+  public boolean isPermittedByTheCache(Asker asker, String command) {
+    return fromTheCache(asker, command)
+        .filter(it -> it.answer() instanceof Authorization.Permit)
+        .isPresent();
+  }
+
   /** Whether no rule, mark or lock that this server knows speaks against it. It is no permit. */
   public boolean seemsGood(Asker asker, @Nullable String command) {
     return lacksOnlyALease(asker, command)
@@ -203,10 +210,7 @@ public final class Authorizer {
       Asker asker, @Nullable String command, boolean cached) {
     var id = new ExecId();
     Supplier<CompletableFuture<Decided>> attempt =
-        () ->
-            cached
-                ? orFromTheCache(decide(asker, command, id), asker, command)
-                : decide(asker, command, id);
+        () -> cached ? orFromTheCache(asker, command, id) : decide(asker, command, id);
     return pauses
         .watchDuring(
             beforeASecondStop(asker, despitePauses(attempt, () -> seemsGood(asker, command), null)))
@@ -253,21 +257,32 @@ public final class Authorizer {
             });
   }
 
-  /** A server that gets its CPU in bursts may have time for one round trip, but not for two. */
+  /**
+   * For a request that lacks only a lease. A woken server has thousands, so its shard is asked only
+   * about those that the cache cannot answer then.
+   */
   private CompletableFuture<Decided> orFromTheCache(
-      CompletableFuture<Decided> asked, Asker asker, @Nullable String command) {
-    LineCache.Entry known = cache.get(asker.line(), core.loop.monotonicMs());
+      Asker asker, @Nullable String command, ExecId id) {
+    long startMs = core.loop.monotonicMs();
+    LineCache.Entry known = cache.get(asker.line(), startMs);
     if (command == null && known != null && known.countsExecs()) {
+      CompletableFuture<Decided> asked = decide(asker, null, id);
       return core.failingAfter(PortExecs.PATIENCE_MS, Refusal.NO_STORE, asked)
           .exceptionallyCompose(
               _ -> fromTheCache(asker, null).map(CompletableFuture::completedFuture).orElse(asked));
     }
-    CompletableFuture<Decided> first = asked.copy();
-    var _ =
-        core.loop
-            .call(() -> core.lease.await(Core.DEVICE_PATIENCE_MS))
-            .thenRun(() -> fromTheCache(asker, command).ifPresent(first::complete));
-    return first;
+    Supplier<CompletableFuture<Decided>> byTheShard =
+        () -> {
+          long leftMs = startMs + Core.DEVICE_PATIENCE_MS - core.loop.monotonicMs();
+          return core.failingAfter(leftMs, Refusal.NO_STORE, decide(asker, command, id));
+        };
+    return readsOf(asker)
+        .whenLeased(asker.line())
+        .thenCompose(
+            _ ->
+                fromTheCache(asker, command)
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(byTheShard));
   }
 
   private Optional<Decided> fromTheCache(Asker asker, @Nullable String command) {

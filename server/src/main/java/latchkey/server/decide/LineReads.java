@@ -46,6 +46,8 @@ final class LineReads {
   private final StoreClient shard;
   private final LineCache cache;
   private final List<Read> waiting = new ArrayList<>();
+  private CompletableFuture<?> leased = CompletableFuture.completedFuture(null);
+  private long leasedFromMs;
   private int requestsOut;
   private long sendAtMs = Long.MAX_VALUE;
 
@@ -72,6 +74,27 @@ final class LineReads {
     return add(line, doubted, answer)
         ? core.distantLocks.vet(line, answer)
         : failedFuture(new Refused(Refusal.OVERLOADED));
+  }
+
+  /**
+   * The first half of a {@link #read}, which fails as that would for want of a lease. Requests that
+   * come close together share one wait, so that they do not queue ahead of the lease itself.
+   */
+  synchronized CompletableFuture<?> whenLeased(Line line) {
+    long nowMs = core.loop.monotonicMs();
+    if (line.isForAnEmergency()) {
+      return awaitLease(line, nowMs);
+    }
+    if (leased.isDone() || nowMs - leasedFromMs > MAX_AGE_SPREAD_MS) {
+      leased = awaitLease(line, nowMs);
+      leasedFromMs = nowMs;
+    }
+    return leased;
+  }
+
+  private CompletableFuture<?> awaitLease(Line line, long fromMs) {
+    return core.loop.call(
+        () -> core.held(fromMs, shard, core.emergency.requireLeaseFor(line, leftMs(fromMs))));
   }
 
   /** Renews the line's place in the cache, with the next request or in a moment. */
@@ -232,6 +255,10 @@ final class LineReads {
   }
 
   private long leftMs(Read read) {
-    return read.cameAtMs() + Core.DEVICE_PATIENCE_MS - core.loop.monotonicMs();
+    return leftMs(read.cameAtMs());
+  }
+
+  private long leftMs(long cameAtMs) {
+    return cameAtMs + Core.DEVICE_PATIENCE_MS - core.loop.monotonicMs();
   }
 }

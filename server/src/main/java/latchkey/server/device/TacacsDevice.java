@@ -164,6 +164,19 @@ final class TacacsDevice extends KnownDevice implements Client {
     };
   }
 
+  /** Its own decision is on its way to the audit log, so this one is not recorded. */
+  @Override
+  public @Nullable AuthorizationReply promptPermit(Request request) {
+    return isCurrent()
+            && objectionTo(request) == null
+            && !request.command().isEmpty()
+            && broker
+                .authorizer()
+                .isPermittedByTheCache(asker(request), commandIn(request).toString())
+        ? AuthorizationReply.PERMITTED
+        : null;
+  }
+
   @Override
   public boolean seemsGood(Request request) {
     String command = commandIn(request).toString();
