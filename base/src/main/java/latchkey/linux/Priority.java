@@ -51,6 +51,22 @@ public final class Priority {
 
   private Priority() {}
 
+  /** An experiment: keeps this thread to its own part of the process's first 64 CPUs. */
+  public static void keepApart(int part, int parts) {
+    var linux = new Linux();
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocate(128, Long.BYTES);
+      linux.call(Call.SCHED_GETAFFINITY, 0, 128, mask.address());
+      long own = 0;
+      int nth = 0;
+      for (long left = mask.get(JAVA_LONG, 0); left != 0; left &= left - 1) {
+        own |= nth++ % parts == part ? Long.lowestOneBit(left) : 0;
+      }
+      mask.set(JAVA_LONG, 0, own);
+      linux.call(Call.SCHED_SETAFFINITY, 0, 128, mask.address());
+    }
+  }
+
   /**
    * Tells Linux that this thread runs only briefly. From 6.12 on, it then gets a busy CPU sooner
    * when it wakes, though no larger share of it. This needs no privilege.

@@ -112,6 +112,12 @@ final class Worker {
   }
 
   void start() {
+    if (Boolean.getBoolean("pin") && staff.size() > 1) {
+      poller.execute(() -> latchkey.linux.Priority.keepApart(number, staff.size()));
+    }
+    if (Boolean.getBoolean("brief")) {
+      poller.execute(latchkey.linux.Priority::runBriefly);
+    }
     thread.start();
   }
 
