@@ -361,6 +361,6 @@ public final class ServerNode {
         node.resolve(config.radius()),
         config.radiusAccounting().map(node::resolve).orElse(null),
         isBalancer,
-        options.threads() > 0 ? Threads.exactly(options.threads()) : Threads.forCpus(CPUS));
+        options.threads() > 0 ? new Threads(options.threads(), Integer.getInteger("spare", 0)) : Threads.forCpus(CPUS));
   }
 }

@@ -30,7 +30,7 @@ final class Worker {
   private static final int STREAK_PER_ACCEPT = 2;
 
   /** Those in the queue have then waited for about a millisecond. */
-  private static final int STREAK_THAT_CALLS_HELP = 16;
+  private static final int STREAK_THAT_CALLS_HELP = Integer.getInteger("streak", 16);
 
   private static final int NOWHERE = -1;
 
