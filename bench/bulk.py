@@ -2,11 +2,13 @@
 """Shows what an import and a flood of marks cost a region of many servers.
 
 It runs the drill import.json, and counts the leases that were lost and the leaders that changed
-under its load. It also says which threads had the CPU. 100 servers need 32 idle CPUs.
+under its load. It also says which threads had the CPU, and what each lapsed server was doing.
+100 servers need 32 idle CPUs.
 """
 
 import argparse
 import json
+import os
 import re
 import subprocess
 import sys
@@ -14,6 +16,7 @@ import tempfile
 import time
 from pathlib import Path
 
+import lapses
 from crowd import ROOT, use_of
 
 
@@ -40,16 +43,20 @@ def watch(lab: Path, seconds: float) -> list[str]:
     groups |= {f"store member {n}": processes(lab, f"west-store-0-{n}") for n in range(3)}
     sizes = {log: log.stat().st_size for log in lab.glob("logs/*.log")}
     before = {name: use_of(group) for name, group in groups.items()}
+    servers = [it.name.split(".")[0] for it in lab.glob("control/*-server-*.pid.json")]
+    sampler = lapses.Lapses(lab, {name: processes(lab, name)[0] for name in servers})
     time.sleep(seconds)
+    sampler.ended.set()
     lines = []
     for name, group in groups.items():
         cpu_ns = (use_of(group) - before[name]).cpu_ns
         threads = ", ".join(f"{thread} {ns / 1e9:.1f}" for thread, ns in cpu_ns.most_common(5))
         lines.append(f"{name}: {cpu_ns.total() / 1e9:.0f} CPU s ({threads})")
     logs = {log.stem: log.read_bytes()[size:].decode() for log, size in sizes.items()}
-    lapsed = sorted(name for name, text in logs.items() if "it has no lease" in text)
+    found = {name: re.search(".*it has no lease.*", text) for name, text in logs.items()}
+    lapsed = [sampler.explain(name, line[0]) for name, line in found.items() if line]
     elections = sum(len(re.findall(" leads in term ", text)) for text in logs.values())
-    return [*lines, f"{len(lapsed)} servers lost a lease {lapsed[:3]}; {elections} new leaders"]
+    return [*lines, f"{len(lapsed)} servers lost a lease; {elections} new leaders", *lapsed[:6]]
 
 
 def summary(report: dict) -> list[str]:
@@ -81,8 +88,9 @@ def main() -> None:
         file.write_text(json.dumps(drill))
         command = [options.checkout.resolve() / "latchkey", "drill", file, "--dir", lab]
         command += ["--servers", f"{options.servers},2,2", "--wan-rtt", "80ms", "--report", report]
+        environment = os.environ | {"LATCHKEY_JAVA_OPTIONS": lapses.FLAGS.format(folder=name)}
         with subprocess.Popen(
-            command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+            command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env=environment
         ) as run:
             assert run.stdout is not None
             if not any(line.startswith("Running") for line in run.stdout):
