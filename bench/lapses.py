@@ -50,7 +50,9 @@ class Lapses:
             return f"{name}: no samples"
         first, last = near[0][2], near[-1][2]
         threads = (
-            "{} {}/{}".format(kind[:4], *((int(b) - int(a)) // 10**6 for a, b in zip(ns, last[kind])))
+            "{} {}/{}".format(
+                kind[:4], *((int(b) - int(a)) // 10**6 for a, b in zip(ns, last[kind]))
+            )
             for kind, ns in first.items()
         )
         return (
@@ -60,10 +62,15 @@ class Lapses:
 
     def safepoint(self, name: str, at: float) -> str:
         log = (self.lab.parent / f"safepoints-{self.servers[name].name}.log").read_text()
-        found = re.findall(r'\[(\S+)\] Safepoint "(\w+)".*Reaching safepoint: (\d+).*Total: (\d+)', log)
+        found = re.findall(
+            r'\[(\S+)\] Safepoint "(\w+)".*Reaching safepoint: (\d+).*Total: (\d+)', log
+        )
         total, reach, kind = max(
-            ((int(total), int(reach), kind) for stamp, kind, reach, total in found
-             if abs(seconds(stamp) - at + 1) < BEFORE_S),
+            (
+                (int(total), int(reach), kind)
+                for stamp, kind, reach, total in found
+                if abs(seconds(stamp) - at + 1) < BEFORE_S
+            ),
             default=(0, 0, "no safepoint"),
         )
         return f"{kind} {total // 10**6} ms, {reach // 10**6} to reach"

@@ -1,7 +1,6 @@
 package latchkey.linux;
 
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -19,8 +18,7 @@ public final class CrowdShare {
   public static final long PERIOD_MS = 500;
 
   // Nice values. Each step is a fifth less. A member's share is divided among its many busy
-  // threads,
-  // and each of those must still outweigh a whole late server.
+  // threads, and each of those must still outweigh a whole late server.
   private static final int STARTING = 16;
   private static final int IDLE = 13;
   private static final int ORDINARY = 0;
@@ -41,12 +39,6 @@ public final class CrowdShare {
 
   private static final double LATE_PER_S = 100;
 
-  /** While the store is short of CPU, a server with fewer commands than this yields to it. */
-  private static final double BUSY_PER_S = 300;
-
-  private static final int YIELDING = 17;
-  private static final long YIELDS_FOR_MS = 5000;
-
   private static final double KEPT_PER_PERIOD = 0.93;
 
   /** Linux takes only ten changes a second from all the processes that have no rights. */
@@ -58,8 +50,6 @@ public final class CrowdShare {
   private @Nullable LongSupplier commands;
   private long counted;
   private long periods;
-  private BooleanSupplier regionIsLate = () -> false;
-  private long yieldUntilMs = Long.MIN_VALUE;
   private long tickedAtMs = Long.MAX_VALUE;
 
   CrowdShare(IntPredicate setNice) {
@@ -88,25 +78,13 @@ public final class CrowdShare {
     settleOn(forCommands(counted));
   }
 
-  /**
-   * When all of a crowd is late, each would ask for more, and together they would starve the
-   * members that they wait for. So they all ask for less while this holds.
-   */
-  public synchronized void yieldWhile(BooleanSupplier regionIsLate) {
-    this.regionIsLate = regionIsLate;
-  }
-
   /** Call it once in each period, on a thread whose lateness shows a lack of CPU. */
   public synchronized void tick(long nowMs) {
     if (nowMs - tickedAtMs > PERIOD_MS + LATE_MS) {
       peakPerS = Math.max(peakPerS, LATE_PER_S);
     }
     tickedAtMs = nowMs;
-    if (regionIsLate.getAsBoolean()) {
-      yieldUntilMs = nowMs + YIELDS_FOR_MS;
-    }
-    int wanted = commands == null ? whileStarting() : forCommands(commands.getAsLong());
-    settleOn(nowMs < yieldUntilMs && peakPerS < BUSY_PER_S ? YIELDING : wanted);
+    settleOn(commands == null ? whileStarting() : forCommands(commands.getAsLong()));
   }
 
   private void settleOn(int wanted) {

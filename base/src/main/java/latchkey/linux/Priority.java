@@ -11,6 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -166,10 +167,14 @@ public final class Priority {
   /** For the threads that exist now. One that cannot be changed keeps its share. */
   private static void setNice(Predicate<String> threadName, int nice) {
     var linux = new Linux();
+    forEachThread(threadName, thread -> linux.call(Call.SETPRIORITY, PRIO_PROCESS, thread, nice));
+  }
+
+  static void forEachThread(Predicate<String> threadName, LongConsumer withItsId) {
     for (File thread : requireNonNullElse(new File("/proc/self/task").listFiles(), new File[0])) {
       try {
         if (threadName.test(Files.readString(thread.toPath().resolve("comm")))) {
-          linux.call(Call.SETPRIORITY, PRIO_PROCESS, Long.parseLong(thread.getName()), nice);
+          withItsId.accept(Long.parseLong(thread.getName()));
         }
       } catch (IOException _) {
         // It has just ended.

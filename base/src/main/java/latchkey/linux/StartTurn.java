@@ -1,6 +1,5 @@
 package latchkey.linux;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -10,7 +9,6 @@ import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
@@ -42,7 +40,6 @@ public final class StartTurn implements AutoCloseable {
 
   private static final short AF_UNIX = 1;
   private static final int SOCK_STREAM = 1;
-  private static final int MOST_CPUS = 8192;
   private static final int MOST_WAITERS = 500;
 
   private final Linux linux = new Linux();
@@ -53,7 +50,7 @@ public final class StartTurn implements AutoCloseable {
 
   /** Blocks until one of the CPUs that this process may use has no other start. */
   public static StartTurn await() {
-    return await(STARTS, allowedCpus(), HOLDER_PATIENCE);
+    return await(STARTS, Cpus.allowed(), HOLDER_PATIENCE);
   }
 
   /**
@@ -61,7 +58,7 @@ public final class StartTurn implements AutoCloseable {
    * can do after it has opened its ports then keeps no other server from opening its own.
    */
   public static void awaitALull() throws InterruptedException {
-    awaitALull(STARTS, allowedCpus(), HOLDER_PATIENCE);
+    awaitALull(STARTS, Cpus.allowed(), HOLDER_PATIENCE);
   }
 
   /** A waiter is woken when its holder ends, so a turn that is found free had no waiter. */
@@ -178,15 +175,5 @@ public final class StartTurn implements AutoCloseable {
     MemorySegment address = arena.allocate((long) Short.BYTES + path.length, Short.BYTES);
     address.asByteBuffer().order(ByteOrder.nativeOrder()).putShort(AF_UNIX).put(path);
     return address;
-  }
-
-  public static int[] allowedCpus() {
-    try (var arena = Arena.ofConfined()) {
-      MemorySegment mask = arena.allocate(JAVA_LONG, MOST_CPUS / Long.SIZE);
-      Linux.checked(
-          "sched_getaffinity",
-          new Linux().call(Call.SCHED_GETAFFINITY, 0, mask.byteSize(), mask.address()));
-      return BitSet.valueOf(mask.toArray(JAVA_LONG)).stream().toArray();
-    }
   }
 }

@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -48,27 +47,6 @@ class CrowdShareTest {
     share.tick(30_700);
 
     assertThat(asked).containsExactly(16, 9, 10, 13, 9, 0);
-  }
-
-  @Test
-  void whileTheWholeRegionIsLateOnlyABusyServerKeepsItsShare() {
-    var asked = new ArrayList<Integer>();
-    var share = new CrowdShare(asked::add);
-    var commands = new AtomicLong();
-    var regionIsLate = new AtomicBoolean(true);
-    share.serve(commands::get);
-    share.yieldWhile(regionIsLate::get);
-
-    share.tick(0);
-    regionIsLate.set(false);
-    share.tick(4000);
-    assertThat(asked).containsExactly(16, 9, 17);
-
-    share.tick(5000);
-    regionIsLate.set(true);
-    commands.set(1000);
-    share.tick(5500);
-    assertThat(asked).containsExactly(16, 9, 17, 9, 0);
   }
 
   @Test

@@ -99,6 +99,6 @@ class StartTurnTest {
 
   @Test
   void thisProcessHasSomeCpus() {
-    assertThat(StartTurn.allowedCpus()).isNotEmpty();
+    assertThat(Cpus.allowed()).isNotEmpty();
   }
 }

@@ -2,7 +2,10 @@ package latchkey.node;
 
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -116,6 +119,23 @@ final class Node {
             .addressOf(member, config.identity().region())
             .map(it -> InetSocketAddress.createUnresolved(it.host(), it.port()))
             .orElse(null);
+  }
+
+  /** Whether a store member of its region has one of this machine's addresses. */
+  boolean sharesItsMachineWithAMember() {
+    return layouts.get().membersIn(config.identity().region()).stream()
+        .map(this::addressOf)
+        .filter(Objects::nonNull)
+        .map(member -> book.find(member).getNow(member).getAddress())
+        .anyMatch(address -> address != null && isOwn(address));
+  }
+
+  private static boolean isOwn(InetAddress address) {
+    try {
+      return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
+    } catch (SocketException _) {
+      return false;
+    }
   }
 
   /** For a start, since it may wait for the name service. */

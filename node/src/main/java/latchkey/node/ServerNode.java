@@ -27,6 +27,7 @@ import latchkey.link.Halt;
 import latchkey.link.Tls;
 import latchkey.link.Upkeep;
 import latchkey.linux.CpuWait;
+import latchkey.linux.Cpus;
 import latchkey.linux.CrowdShare;
 import latchkey.linux.Linux;
 import latchkey.linux.Priority;
@@ -68,10 +69,6 @@ public final class ServerNode {
   private static final Duration SNAPSHOT_PATIENCE = Duration.ofSeconds(10);
 
   private static final long STALL_MS = 1000;
-  private static final long LATE_REGION_MS = 250;
-
-  /** A lease has twice this left while its witness renews it on time. */
-  private static final long OVERDUE_LEASE_MS = 600;
 
   /** A crowd then leaves its disk to the members for most of the time. */
   private static final long BETWEEN_BASES_MS = 1000;
@@ -221,14 +218,11 @@ public final class ServerNode {
     }
     portsOpen = true;
     noteStart(audit);
-    if (share != null) {
-      share.yieldWhile(
-          () ->
-              broker.pressure().regionMs() >= LATE_REGION_MS
-                  || broker.leaseLeftMs() < OVERDUE_LEASE_MS);
-    }
     if (CROWDED) {
       Priority.lowerCompilersAndHandshakes();
+      if (node.sharesItsMachineWithAMember()) {
+        Cpus.leaveAQuarter();
+      }
       node.loop.every(
           TRIM_PERIOD_MS, new HeapTrim(Runtime.getRuntime()::totalMemory, System::gc)::check);
     }
@@ -344,7 +338,7 @@ public final class ServerNode {
   private static Hashing hashing() {
     Executor pool =
         Executors.newFixedThreadPool(
-            Math.clamp((CROWDED ? StartTurn.allowedCpus().length : CPUS) / 2, 2, 4),
+            Math.clamp((CROWDED ? Cpus.allowed().length : CPUS) / 2, 2, 4),
             Priority.lowered(Thread.ofPlatform().daemon().name("passwords-", 0).factory()));
     return new Hashing(pool, Sodium::argon2id);
   }
