@@ -4,33 +4,16 @@ waits for such a change, so the server must build it with its fair share of a CP
 command meanwhile."""
 
 import collections
-import contextlib
-import os
-import subprocess
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from blackbox import check, run
 from commands_kit import own_server
+from hogs import full_cpus
 from shells import Shell, change, spec
 from traffic import ready
 
 HOGS_PER_CPU, CHANGES, DEVICES = 4, 3, 5000
-
-
-@contextlib.contextmanager
-def full_cpus():
-    """They are in the server's session, since Linux may share CPUs out by session first."""
-    spin = (
-        "import select, sys\nwhile not select.select([sys.stdin], [], [], 0)[0]: sum(range(9999))"
-    )
-    with contextlib.ExitStack() as hogs:
-        for _ in range(HOGS_PER_CPU * len(os.sched_getaffinity(0))):
-            hogs.enter_context(
-                subprocess.Popen([sys.executable, "-c", spin], stdin=subprocess.PIPE)
-            )
-        yield
 
 
 def add_platforms(lab):
@@ -51,7 +34,7 @@ def scenario(lab):
     lab.do("kill", server["id"])
     with own_server(lab, server, "", lambda: ready(lab, server)), ThreadPoolExecutor() as pool:
         shell = Shell(lab, server, next(lab.jobs()), lab.device(0))
-        with full_cpus():
+        with full_cpus(HOGS_PER_CPU):
             changes = pool.submit(add_platforms, lab)
             while not changes.done():
                 began = time.monotonic()
