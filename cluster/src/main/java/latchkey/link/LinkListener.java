@@ -38,7 +38,7 @@ public final class LinkListener implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LinkListener.class);
 
   /** Of servers' live connections. Two busy servers have ten. */
-  static final int MOST_CARRIED_BY_THE_LOOP = 12;
+  static final int MOST_CARRIED_BY_THE_LOOP = Integer.getInteger("carried", 12);
 
   private record Route(NettyLoop loop, Service service, Predicate<Identity> admits) {}
 
