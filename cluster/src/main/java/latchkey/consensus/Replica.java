@@ -264,7 +264,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
 
     Batch<C> waiting = entry.run() == run ? inFlight.remove(entry.batch()) : null;
     if (waiting == null) {
-      entry.commands().forEach(command -> decide(commands.decode(command, entry.level())));
+      entry.commands().forEach(command -> follow(commands.decode(command, entry.level())));
     } else {
       applyOwn(waiting);
     }
@@ -297,6 +297,14 @@ public final class Replica<C> implements ReplicatedLog.Listener {
       }
     }
     flushSoon();
+  }
+
+  private void follow(C command) {
+    try {
+      machine.applyUnheard(command);
+    } catch (Refused _) {
+      // The member that appended it tells its sender.
+    }
   }
 
   private Outcome decide(C command) {

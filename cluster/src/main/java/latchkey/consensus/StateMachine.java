@@ -16,6 +16,11 @@ public interface StateMachine<C> {
   /** Decides a command, at the time of the last {@link #advance}. Throws {@link Refused} for no. */
   Decision apply(C command);
 
+  /** The same change of state, where nobody will hear the decision. */
+  default void applyUnheard(C command) {
+    apply(command);
+  }
+
   /**
    * Whether the command holds only plain values that nobody changes, and so equals what its bytes
    * decode to at the newest level. A leader then applies it as it was given.

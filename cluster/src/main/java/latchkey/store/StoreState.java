@@ -208,15 +208,24 @@ public final class StoreState implements StateMachine<StoreCommand> {
 
   @Override
   public Decision apply(StoreCommand command) {
+    return apply(command, true);
+  }
+
+  @Override
+  public void applyUnheard(StoreCommand command) {
+    apply(command, false);
+  }
+
+  private Decision apply(StoreCommand command, boolean isHeard) {
     requireHere(command);
     if (command instanceof StoreCommand.FromServer asked) {
       lines.catchUp(asked.device(), tokens.newestMint());
     }
     return switch (command) {
-      case StoreCommand.Mint mint -> mint(mint);
+      case StoreCommand.Mint mint -> mint(mint, isHeard);
       case StoreCommand.Redeem redeem -> {
         Tokens.Forwarded elsewhere = tokens.forwarded(redeem.hash());
-        yield elsewhere != null ? elsewhere : redeem(redeem);
+        yield elsewhere != null ? elsewhere : redeem(redeem, isHeard);
       }
       case StoreCommand.Receive(Parcel parcel) ->
           done(() -> transfers.receive(parcel, outages.restartedAtMs(), nowMs));
@@ -292,17 +301,18 @@ public final class StoreState implements StateMachine<StoreCommand> {
         Optional.of(unused ? Refusal.NO_LOGIN : Refusal.BARRED), mirror.index(), 0);
   }
 
-  private Issued mint(StoreCommand.Mint mint) {
-    Issued issued =
-        tokens
-            .mint(mint, nowMs)
-            .withStanding(
-                mirror.view().names().standingName(mint.signIn().principal(), mint.device()));
+  private Issued mint(StoreCommand.Mint mint, boolean isHeard) {
+    Issued issued = tokens.mint(mint, nowMs);
+    if (isHeard) {
+      issued =
+          issued.withStanding(
+              mirror.view().names().standingName(mint.signIn().principal(), mint.device()));
+    }
     long id = StoreCommand.Mint.depositId(mint.serial());
     return deposits.take(id, mint.record(), "", nowMs) ? issued.withDeposit() : issued;
   }
 
-  private Redemption redeem(StoreCommand.Redeem redeem) {
+  private Redemption redeem(StoreCommand.Redeem redeem, boolean isHeard) {
     if (needsAFence(redeem.line()) && tokens.decided(redeem) == null) {
       throw Home.outdated();
     }
@@ -314,11 +324,13 @@ public final class StoreState implements StateMachine<StoreCommand> {
         && Feature.RECEIPTS_THAT_FOLLOW.isOnAt(mirror.level())) {
       throw Home.outdated();
     }
-    boolean opened = it.refusal().isEmpty() && !it.resend();
+    if (it.refusal().isPresent() || it.resend()) {
+      return it;
+    }
     long id = StoreCommand.Redeem.depositId(redeem.hash());
-    return opened && deposits.take(id, redeem.record(), it.tokenId(), nowMs)
-        ? it.withDeposit()
-        : it;
+    return it.opening(
+        isHeard ? Optional.of(lines.summary(redeem.line(), nowMs)) : Optional.empty(),
+        deposits.take(id, redeem.record(), it.tokenId(), nowMs));
   }
 
   /** So that no login is opened behind a yes that allowed for a notice, and that a server keeps. */

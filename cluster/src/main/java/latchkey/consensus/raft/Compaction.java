@@ -11,17 +11,25 @@ import latchkey.consensus.disk.Snapshots;
  * Takes a snapshot once the log since the last one is as large as that one, so that snapshots cost
  * no more than the log does. JRaft keeps the log back to the snapshot before, for a follower that
  * lags.
+ *
+ * <p>Each member lets a different amount gather. Otherwise all three would write at one moment, and
+ * every commit would meet two busy disks.
  */
 final class Compaction {
   /** What replaying an entry costs beyond its data, as bytes. It bounds a log of tiny entries. */
   private static final int ENTRY_COST_BYTES = 256;
 
+  private static final int PERCENT_MORE_FOR_EACH_PLACE = 13;
+
   private final Snapshots snapshots;
   private final long minBytes;
+  private final int percent;
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private final AtomicBoolean running = new AtomicBoolean();
 
-  Compaction(Snapshots snapshots, long minBytes) {
+  /** {@code place} is the member's among the three, from 0. */
+  Compaction(Snapshots snapshots, long minBytes, int place) {
+    percent = 100 + place * PERCENT_MORE_FOR_EACH_PLACE;
     this.snapshots = snapshots;
     this.minBytes = minBytes;
   }
@@ -35,7 +43,7 @@ final class Compaction {
   }
 
   void startIfDue(Node node) {
-    if (bytesSinceSnapshot.get() >= Math.max(minBytes, snapshots.sizeBytes())
+    if (bytesSinceSnapshot.get() >= Math.max(minBytes, snapshots.sizeBytes()) * percent / 100
         && running.compareAndSet(false, true)) {
       Thread.startVirtualThread(() -> node.snapshot(_ -> running.set(false)));
     }

@@ -126,7 +126,9 @@ public final class RaftLog implements ReplicatedLog, Closeable {
     floor = new Floor(self, raftLoop, loop, data, peers, record, override, needsData);
     storage = new Storage(data, floor, host.onFailure());
     snapshots = new SnapshotAdapter(self, options.members(), storage, link);
-    compaction = new Compaction(data.snapshots(), options.compactAfterBytes());
+    compaction =
+        new Compaction(
+            data.snapshots(), options.compactAfterBytes(), options.members().indexOf(self));
     resignation = new Resignation(loop, options.timing());
     applier =
         new Applier(self, loop, floor, storage, compaction, resignation, options.timing().restMs());

@@ -70,8 +70,18 @@ public record Redemption(
     return refusal.orElse(null) == Refusal.NO_STORE;
   }
 
-  public Redemption withDeposit() {
+  /** The answer to the request that opened its login. */
+  public Redemption opening(Optional<LineSummary> summary, boolean isDeposited) {
     return new Redemption(
-        refusal, tokenId, privilege, resend, line, freeNumber, attributes, true, origin, false);
+        refusal,
+        tokenId,
+        privilege,
+        resend,
+        summary,
+        freeNumber,
+        attributes,
+        isDeposited,
+        origin,
+        false);
   }
 }

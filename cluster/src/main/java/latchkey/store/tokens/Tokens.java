@@ -19,6 +19,7 @@ import latchkey.model.Digest;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
 import latchkey.model.Standing;
+import latchkey.model.credentials.SignIn;
 import latchkey.model.layout.Drain;
 import latchkey.model.layout.Growth;
 import latchkey.model.layout.Layout;
@@ -32,7 +33,6 @@ import latchkey.store.Home;
 import latchkey.store.Oldest;
 import latchkey.store.StoreCommand;
 import latchkey.store.StoreCommand.Sender;
-import latchkey.store.logins.LineSummary;
 import latchkey.store.logins.Lines;
 import latchkey.store.logins.Opening;
 import latchkey.store.tables.Holdings;
@@ -96,7 +96,7 @@ public final class Tokens {
       Optional<Digest> copy = asked.sender().map(Sender::request);
       boolean bothHaveSenders = sent.isPresent() && copy.isPresent();
       if (bothHaveSenders ? sent.equals(copy) : request.equals(asked.request())) {
-        return redemption(true, Optional.empty());
+        return redemption(true);
       }
       boolean refusedBefore = copy.filter(misused::contains).isPresent();
       return Redemption.refused(
@@ -119,9 +119,18 @@ public final class Tokens {
           standIn);
     }
 
-    Redemption redemption(boolean resend, Optional<LineSummary> line) {
+    Redemption redemption(boolean resend) {
       return new Redemption(
-          refusal, tokenId, privilege, resend, line, freeNumber, attributes, false, origin, false);
+          refusal,
+          tokenId,
+          privilege,
+          resend,
+          Optional.empty(),
+          freeNumber,
+          attributes,
+          false,
+          origin,
+          false);
     }
   }
 
@@ -171,6 +180,7 @@ public final class Tokens {
   private final SequencedMap<Digest, Unspent> unspent = new LinkedHashMap<>();
   private PackedQueue<Receipt, Holdings.Held> receipts = new PackedQueue<>(RECEIPTS);
   private final SequencedMap<Digest, Forwarded> forwarded = new LinkedHashMap<>();
+  private final MintedPrivileges privileges = new MintedPrivileges();
   private long lastNumber;
 
   /** A drain that copies receipts in shares has taken this many of the oldest. */
@@ -204,7 +214,16 @@ public final class Tokens {
             List.of(),
             mint.standIn());
     keep(token);
+    privileges.remember(token, view.estate(), unconditionalPrivilege(minted));
     return new Issued(token.expiresAtMs(), name);
+  }
+
+  /** A second search costs little while all that it reads is in the CPU's caches. */
+  private int unconditionalPrivilege(Minted token) {
+    SignIn signIn = token.signIn();
+    return signIn.isForAnEmergency() || !Feature.ROLES_THAT_ONLY_DENY.isOnAt(mirror.level())
+        ? Policy.NO_ROLE
+        : mirror.view().estate().unconditionalPrivilege(signIn.principal(), token.device());
   }
 
   public long newestMint() {
@@ -224,6 +243,7 @@ public final class Tokens {
     return receipt == null || mayBeAnUnknownCopy(receipt, redeem) ? null : receipt.answer(redeem);
   }
 
+  /** Its answer says nothing of the line. */
   public Redemption redeem(StoreCommand.Redeem redeem, long nowMs) {
     Redemption earlier = decided(redeem);
     if (earlier != null) {
@@ -394,6 +414,7 @@ public final class Tokens {
   /** For when spends may have been forgotten. */
   public void dropUnspent() {
     unspent.clear();
+    privileges.forget();
     unspentHeld.clear();
     unspentOnDevices.clear();
   }
@@ -430,10 +451,10 @@ public final class Tokens {
   private Redemption decide(Unspent token, StoreCommand.Redeem redeem, long nowMs) {
     Line line = redeem.line();
     lines.get().attempted(line, nowMs);
-    int privilege = mirror.view().privilege(line.user(), line.device(), occasionOf(redeem, nowMs));
+    int privilege = privilegeOf(token, occasionOf(redeem, nowMs));
     Refusal refusal = objection(token, redeem, privilege, nowMs);
     if (refusal != null) {
-      return spend(token, redeem, refusal, 0, nowMs).redemption(false, Optional.empty());
+      return spend(token, redeem, refusal, 0, nowMs).redemption(false);
     }
     if (line.isOverRadius()
         && redeem.sender().isPresent()
@@ -455,7 +476,15 @@ public final class Tokens {
                 nowMs - redeem.sender().map(Sender::ageMs).orElse(0L),
                 redeem.sender().filter(Sender::prompted).isPresent()),
             redeem.sender().map(Sender::rememberedShells).orElse(0));
-    return receipt.redemption(false, Optional.of(lines.get().summary(line, nowMs)));
+    return receipt.redemption(false);
+  }
+
+  private int privilegeOf(Unspent token, Occasion occasion) {
+    View view = mirror.view();
+    int known = occasion.emergency() ? Policy.NO_ROLE : privileges.recall(token, view.estate());
+    return known != Policy.NO_ROLE
+        ? known
+        : view.privilege(token.minted().signIn().principal(), token.minted().device(), occasion);
   }
 
   /** Such a server knows a request only by the name in its inventory, which may be an old one. */

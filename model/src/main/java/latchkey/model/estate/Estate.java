@@ -177,6 +177,11 @@ public final class Estate {
 
   /** Whether requests from this address are that device's. */
   public boolean isAt(String name, Prefix address) {
+    // Its caller is about to read the record anyway, and no two records have one prefix.
+    Device named = devices.get(name);
+    if (named != null && named.prefix().equals(address)) {
+      return true;
+    }
     Device device = deviceAt(address);
     return device != null && device.name().equals(name);
   }
@@ -254,6 +259,15 @@ public final class Estate {
     return who == null || where == null
         ? Policy.NO_ROLE
         : policy.privilege(who.principal(), where, occasion);
+  }
+
+  /** See {@link Policy#unconditionalPrivilege}. */
+  public int unconditionalPrivilege(String principal, String device) {
+    Account who = accounts.get(principal);
+    Device where = devices.get(device);
+    return who == null || where == null
+        ? Policy.NO_ROLE
+        : policy.unconditionalPrivilege(who.principal(), where);
   }
 
   /** An id is taken on trust, since what it names may be inside a cut region. A name is not. */

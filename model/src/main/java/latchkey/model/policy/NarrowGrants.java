@@ -70,10 +70,8 @@ final class NarrowGrants {
     if (isEmpty) {
       return List.of();
     }
-    List<List<Grant>> some = principals.of(principal.name(), principal.groups());
-    List<List<Grant>> others = devices.of(device.name(), device.groups());
     var found = new ArrayList<Grant>();
-    for (List<Grant> grants : count(some) <= count(others) ? some : others) {
+    for (List<Grant> grants : candidates(principal, device)) {
       for (Grant grant : grants) {
         if (grant.conditions().holdAt(occasion.timeMs())
             && grant.covers(principal, device)
@@ -83,6 +81,27 @@ final class NarrowGrants {
       }
     }
     return found;
+  }
+
+  /** Whether any may give the two its role outside an emergency, at some time or address. */
+  boolean mayOrdinarilyCover(Principal principal, Device device) {
+    if (isEmpty) {
+      return false;
+    }
+    for (List<Grant> grants : candidates(principal, device)) {
+      for (Grant grant : grants) {
+        if (!grant.emergency() && grant.onRequest().isEmpty() && grant.covers(principal, device)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private List<List<Grant>> candidates(Principal principal, Device device) {
+    List<List<Grant>> some = principals.of(principal.name(), principal.groups());
+    List<List<Grant>> others = devices.of(device.name(), device.groups());
+    return count(some) <= count(others) ? some : others;
   }
 
   int periodOf(long timeMs) {

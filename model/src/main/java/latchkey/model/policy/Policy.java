@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ public final class Policy {
 
   private final Map<String, Role> roles;
   private final NavigableMap<String, Grant> grants;
+  private final Map<String, Integer> privileges = new HashMap<>();
   private final Set<String> onlyDenying;
   private final Platforms platforms;
   private final CompiledRoles compiled;
@@ -48,6 +50,7 @@ public final class Policy {
       GrantIndex earlier) {
     this.roles = Collections.unmodifiableMap(new TreeMap<>(roles));
     this.grants = Collections.unmodifiableNavigableMap(grants);
+    roles.forEach((name, role) -> privileges.put(name, role.privilege()));
     onlyDenying =
         roles.values().stream()
             .filter(Role::onlyDenies)
@@ -117,7 +120,17 @@ public final class Policy {
 
   /** The highest privilege level granted, or {@link #NO_ROLE}. Compiles no pattern. */
   public int privilege(Principal principal, Device device, Occasion occasion) {
-    return highestOf(givingRolesOf(principal, device, occasion));
+    return highestOf(giving(rolesOf(principal, device, occasion)));
+  }
+
+  /**
+   * The same on every occasion but an emergency. It is also {@link #NO_ROLE} if the time or the
+   * address may matter.
+   */
+  public int unconditionalPrivilege(Principal principal, Device device) {
+    return index().narrow.mayOrdinarilyCover(principal, device)
+        ? NO_ROLE
+        : highestOf(giving(index().roles(principal, device)));
   }
 
   /** The same as members decide it until {@link latchkey.wire.Feature#ROLES_THAT_ONLY_DENY}. */
@@ -128,7 +141,7 @@ public final class Policy {
   private int highestOf(Set<String> held) {
     int highest = NO_ROLE;
     for (String role : held) {
-      highest = Math.max(highest, requireNonNull(roles.get(role)).privilege());
+      highest = Math.max(highest, requireNonNull(privileges.get(role)));
     }
     return highest;
   }
@@ -175,8 +188,7 @@ public final class Policy {
     return index().named.contains(principal.name());
   }
 
-  private Set<String> givingRolesOf(Principal principal, Device device, Occasion occasion) {
-    Set<String> held = rolesOf(principal, device, occasion);
+  private Set<String> giving(Set<String> held) {
     if (onlyDenying.isEmpty() || Collections.disjoint(onlyDenying, held)) {
       return held;
     }
