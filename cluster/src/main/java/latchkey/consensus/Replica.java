@@ -398,11 +398,12 @@ public final class Replica<C> implements ReplicatedLog.Listener {
 
   /** Waits for the loop's present work, so that requests which arrived together share an entry. */
   private void flushSoon() {
-    if (flushDue || queue.isEmpty() || inFlight.size() >= pace.entriesInFlight()) {
+    if (flushDue || queue.isEmpty() || inFlight.size() >= (latchkey.runtime.Knobs.has('f') ? 12 : pace.entriesInFlight())) {
       return;
     }
-    long waitMs = inFlight.isEmpty() ? 0 : appendedAtMs + pace.spacingMs() - loop.monotonicMs();
-    if (waitMs <= 0 || queuedBytes >= ENTRY_BYTES) {
+    int gap = latchkey.runtime.Knobs.has('b') ? 2 : latchkey.runtime.Knobs.has('c') ? 3 : latchkey.runtime.Knobs.has('d') ? 4 : 0;
+    long waitMs = gap > 0 ? appendedAtMs + gap - loop.monotonicMs() : inFlight.isEmpty() ? 0 : appendedAtMs + pace.spacingMs() - loop.monotonicMs();
+    if (waitMs <= 0 || queuedBytes >= (latchkey.runtime.Knobs.has('s') ? 24_000 : ENTRY_BYTES)) {
       flushDue = true;
       loop.execute(this::flush);
     } else if (!spacingAwaited) {
@@ -417,7 +418,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   }
 
   private boolean hasRoomAfter(long bytes) {
-    return bytes < ENTRY_BYTES
+    return bytes < (latchkey.runtime.Knobs.has('s') ? 24_000 : ENTRY_BYTES)
         || (bytes < ENTRY_BYTES_ON_A_SLOW_DISK && slowestSyncMs() >= SLOW_SYNC_MS);
   }
 

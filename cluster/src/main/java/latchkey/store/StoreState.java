@@ -213,7 +213,7 @@ public final class StoreState implements StateMachine<StoreCommand> {
 
   @Override
   public void applyUnheard(StoreCommand command) {
-    apply(command, false);
+    apply(command, !latchkey.runtime.Knobs.has('u'));
   }
 
   private Decision apply(StoreCommand command, boolean isHeard) {

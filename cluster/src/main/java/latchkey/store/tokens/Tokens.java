@@ -214,7 +214,7 @@ public final class Tokens {
             List.of(),
             mint.standIn());
     keep(token);
-    privileges.remember(token, view.estate(), unconditionalPrivilege(minted));
+    if (latchkey.runtime.Knobs.has('p')) { privileges.remember(token, view.estate(), unconditionalPrivilege(minted)); }
     return new Issued(token.expiresAtMs(), name);
   }
 

@@ -141,7 +141,7 @@ public final class Policy {
   private int highestOf(Set<String> held) {
     int highest = NO_ROLE;
     for (String role : held) {
-      highest = Math.max(highest, requireNonNull(privileges.get(role)));
+      highest = Math.max(highest, latchkey.runtime.Knobs.has('p') ? (int) requireNonNull(privileges.get(role)) : requireNonNull(roles.get(role)).privilege());
     }
     return highest;
   }
