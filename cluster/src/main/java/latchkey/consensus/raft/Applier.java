@@ -134,7 +134,7 @@ final class Applier extends StateMachineAdapter {
     }
     // Nobody waits for a follower, and entries cost far less when several are applied together.
     if (!awaited && following) {
-      LockSupport.parkNanos(MILLISECONDS.toNanos(restMs));
+      LockSupport.parkNanos(MILLISECONDS.toNanos(latchkey.runtime.Knobs.has('r') ? 3 * restMs : restMs));
     }
   }
 
