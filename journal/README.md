@@ -58,6 +58,7 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 
 ## Speed and load
 
+- [Figures on the way to 0.7.0](figures-on-the-way-to-0.7.0.md)
 - [The peak after the first steps of 0.7.0](the-peak-after-the-first-steps.md)
 - [The peak after the redesigns](the-peak-after-the-redesigns.md)
 - [Where the time goes in 0.6.0](where-the-time-goes-in-0.6.0.md)
