@@ -147,3 +147,53 @@ A member that has just restarted may be elected before it has replayed its log. 
 ## Links between processes
 
 - Between processes, a message is at most 32 MiB. A connection has at most 16,384 open calls and 64 MiB waiting, and further calls fail.
+
+## From "Architecture"
+
+A server caches a live line until its login expires, or for 5 s if it is another region's. A mark on its user or device, or the device's move or removal, voids the entry. Neither a missing login nor a command's ruling is ever cached. Compiled policy takes at most a sixteenth of the heap.
+
+A shard that is over 8 MiB behind downloads an **image** of a whole view. A server takes that, and any change of over 8 KiB, as a [patch](../docs/internals/architecture.md#snapshots). A change over about 256 KiB is staged in chunks, and takes effect at once.
+
+A witness that stays behind for 200 ms also fetches a **notice** of each missing delta, which holds only what the delta may take away. Servers enforce notices at once. Only devices whose addresses or regions change wait for the rest, as do new tokens for a revoked device or a retired name.
+
+Notices reach back 16 MiB, but not past a restore, an override or an upgrade.
+
+A witness that is too slow even for notices gets an **outline**, which replaces each long list by a doubt. From the changes' deadline, the region refuses what is in doubt until it has the details.
+
+| The missing changes | What is in doubt |
+|---|---|
+| End over 200 sign-ins and tokens | The principals that have most of those |
+| Take a group or a secret from over 100 devices | That group's devices, if a grant names it, or those that lose a secret |
+| Bring anybody under `deny_always` | Those principals or devices |
+| Move, remove or take a secret from over 2,000 of a region's devices | All its devices |
+
+They last 6 s, or 1.7 s while a directory member is answering a handshake
+
+A cut that follows a stall lifts no mark. When a witness's rounds stop, the directory sends its members the changes unasked: 32 KiB of deltas or notices, as much of outlines, and then only the index. The region's servers also fetch changes and keep them for the witness, from 4 s after a start, or within 18 s in a [crowd](../docs/configuration.md#many-servers-on-one-host).
+
+A bulk writer cannot outrun the servers: a batch of 500 or more marks waits up to 3 s while they lack 15,000 earlier ones.
+In a region of over four servers, two **watch** each shard. They recover its overdue audit records, and report its members' metrics.
+
+A large change takes seconds to fetch and build. Servers and shard leaders build it on another thread, and servers fetch from the witness's followers, so its leader only renews leases.
+From feature level 7, each renewal lists the **losses** of the changes that the server lacks: hashes of the names that may have lost access. The server enforces those, and has its lease at once.
+
+| The changes that are not built yet | Meanwhile |
+|---|---|
+| Mark a principal, a credential or a device | The shard judges their commands, logins and mints. Their other requests wait, once the change is due |
+| Take something from a role, grant, principal or device | The requests that they affect wait, once the change is due |
+| Only give something | The server goes on |
+| Change a platform or upstream, close names, or belong to an upgrade, growth, drain or restore | The lease waits, as does a server's first |
+
+A change is **due** when the last lease from before it ends. The server's status then says `unsure`, though `/readyz` and its metrics go by its lease.
+
+If only two members start and their clocks differ by over 1 s, they take the one that agrees with another group and is under 5 s behind the log. Until that or the third member settles it, the group serves nothing.
+
+1. It waits up to a minute for its turn, since a machine runs one start for each CPU. It opens its [snapshots](../docs/internals/architecture.md#snapshots) and deletes damaged ones. In a crowd it first links a neighbour's newer base.
+2. It catches up and gets a lease. So that it can at least refuse, it goes on without one after 5 s if its witness is down, or after 30 s with no progress.
+3. It plays sessions to itself for up to 3 s, and caches recent lines for up to 1.5 s. In a crowd, the sessions are shorter.
+4. It opens its API, and its device ports if there is an inventory. Then it reads its old audit files and the rest of its snapshot, in a crowd after waiting up to 10 s for other starts.
+
+A view's tables are hashed into buckets of sorted bytes, and a record is decoded when it is first used. A **patch** holds each bucket's changes between two views, so applying it only merges bytes. A witness member makes each patch once for all servers, with the cached lines that it voids.
+
+Every `snapshot_interval`, a server writes the patch since its last snapshot as an encrypted **increment**, and now and then a whole **base**.
+A patch fits only the index and chain that it continues. Each file ends with a sealed list of its pages' tags, so no page can be dropped, moved or swapped. Pages are decrypted on first use, and a server that finds one overwritten deletes the file and stops.
