@@ -1,6 +1,6 @@
 # The checkers' excuses in full
 
-[The manual](../docs/internals/excuses.md) has one short row for each excuse. This is the argument behind those rows, with their exact bounds, as of release 0.7.0.
+[The manual](../docs/internals/excuses.md) sums up the excuses. This is the argument behind them, with their exact bounds, as of release 0.7.0.
 
 An **excuse** is a case in which a checker accepts an answer that a [promise](../docs/promises.md) seems to forbid. This page lists them all, grouped by the limit that allows them.
 Each group first names the two histories that force its limit: they look the same, and need opposite answers. An answer that no row covers is a violation.

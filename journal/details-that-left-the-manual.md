@@ -197,3 +197,233 @@ A view's tables are hashed into buckets of sorted bytes, and a record is decoded
 
 Every `snapshot_interval`, a server writes the patch since its last snapshot as an encrypted **increment**, and now and then a whole **base**.
 A patch fits only the index and chain that it continues. Each file ends with a sealed list of its pages' tags, so no page can be dropped, moved or swapped. Pages are decrypted on first use, and a server that finds one overwritten deletes the file and stops.
+
+## From "Overload"
+
+Each server and shard leader measures how long requests wait in its queues. This is its **backlog**. Most backlogs pass, so mints are let in until it reaches 700 ms, or is rising fast toward that.
+A principal that sends over a third of a server's mints is held back once that server's own backlog is 400 ms, or as soon as anybody else waits. A flood of over three times the usual rate is held back from 250 ms.
+
+Once it refuses mints, a server takes its present load as its capacity. It then admits only the mints that fit beside its open sessions, at a backlog of about 250 ms.
+Each server still allows 20 mints, 5 handshakes and 2 password checks a second. After a long overload the limit stays for about 50 s.
+
+A leader that is behind takes revocations first, then logins and records, and mints last.
+Processes share their backlogs through the witness. Once late servers answer a quarter of a region's commands, the whole region holds back mints, even if other machines are idle.
+
+after 1.5 s, or 0.5 s at another region's shard. Once most are refused, or refusals have lasted 3 s, they wait only 50 ms
+
+Some denials need no shard, and leave at once: a command that the user's roles forbid, and any command under a tagged name whose login the server knows to be revoked.
+
+Time that a server stands still does not count toward the 1.8 s, but it does count toward the device's time-out. The one exception is a command that nothing known speaks against. The server may first run for 0.1 s, to get a lease and ask.
+After a stop that has outlasted its lease, it reads no device's request until it has a new one, or for 75 ms.
+A server that runs only in bursts denies in the last burst that it expects before the time-out. It can still be too late if a stop outlasts the device, or a garbage collection takes several bursts.
+
+The kernel dates only the newest packet on a connection. After a pause, an older command on a held connection counts from the start of the pause, unless the server has read that connection since. If its device may give up at any moment, it is denied once the server has run for 0.1 s.
+
+A command or login is dropped if it has waited 3 s and its device has closed the connection. An accounting record is still kept.
+
+Many devices keep to one server until it fails, so after an outage they gather on the first to return. That server can send a device on by closing the connection of an accounting record without a reply.
+The device then moves to its next server, and the record appears twice in the audit log. A server does this in two cases:
+
+- For five minutes after its start, while it permits over 500 commands a second and a quarter more than its region's mean.
+- While it is a second behind under a light load, and most of the region's other servers are healthy. It then moves up to 50 devices a second.
+
+Only a TACACS+ device with [`no_fallback: true`](../docs/devices.md#when-one-server-cannot-decide) that does not keep one connection is sent on, at most once in five minutes.
+Spread other devices with a [load balancer](../docs/devices.md#load-balancers), or by the order of servers in their configuration.
+
+With under a twelfth of a CPU, a server may deny a command only after its device has given up and run it. So from feature level 7, such a server closes its TACACS+ port and its devices' connections
+within about two seconds, if most of the region's other servers are healthy. Devices then ask their next server at once, so **list at least two servers on each device**. A server cannot see those lists, and a device that has no other uses its fallback for every command meanwhile.
+
+Meanwhile `/readyz` answers 503, and the server's log says why. RADIUS and the API stay open. The port opens again within a second or two once the server gets more CPU or the others are no longer healthy,
+and after 20 s without news of them. Servers in a [crowd](../docs/configuration.md#many-servers-on-one-host) never close their ports.
+
+P14 fails, or more than the heaviest sender is refused, in these conditions. The [journal](overload-runs-and-constants.md) has the seeds and full results.
+
+| Condition | Result |
+|---|---|
+| A new server has no CPU to spare | For a few seconds it may answer late or deny good commands |
+| Store members have no CPU to spare | Servers can lose their leases for a moment, and deny commands |
+| Hundreds of servers have a third of a core each, at peak load | They [deny good commands or leave them unanswered](../docs/performance.md) |
+| 300 servers on one 32-CPU machine restart in a cut, at a tenth of the peak | The drill **fails**. Some servers take over a minute to open their ports, and 153 of 1.3 million good commands were denied (commit 0c7f165b) |
+| Load steps from idle to 1.5 times the peak on 32 CPUs, half from one job | Commands are right and in time, but other senders' mints are refused too, and some time out |
+| At the peak on 32 CPUs, a region loses one of its two servers | The other may fall behind. The region then refuses most mints for about 15 s, and the returning server for longest |
+
+Alone on 32 CPUs at the peak, **`retransmit-storm.json` [fails](the-storms-on-one-machine.md)**. Its two runs on a quiet host refused 12,787 and 7,715 mints, and denied nine and two good commands just after a pause (commits 99ff6597 and 334dbf64). The server that takes over its neighbour's devices gets too little of that machine.
+`peak-in-one-region.json` passed one run at commit 42060239. `heal-flood.json` and `half-failures.json` have not run since [they passed](bugs/k138-the-storms-at-level-6.md) at a04ce9b5 and 0dae4d8d.
+
+P14 held in one run of `latchkey drill bench/overload.json --scale 0.7`, in which two servers share one CPU (commit 0c7f165b, 8 virtual CPUs). No mint timed out. It has [failed on a host that withheld CPU](bugs/k137-a-throttle-that-estimates-nothing.md#the-second-version).
+
+### A restart storm
+
+This [drill](../docs/internals/drills.md#the-storms) cuts off a region at peak load with a million marks, and restarts both of its servers twice. Its [latest run](bugs/k138-the-storms-at-level-6.md), on 32 virtual CPUs, passed (commit 0dae4d8d).
+
+No revoked shell was permitted, and no mint was refused without a fault to explain it. Only 88.9% of sessions completed, which **misses** the target of 95%. Closed ports alone limit this workload to about 93%.
+
+## From "What the checkers excuse"
+
+### A change takes time to arrive
+
+| Accepted | Where |
+|---|---|
+| A permit until P6's deadline | S `Truth.dueIndex`, D `Cluster.deadlineUs`, I `Timeline.deadline` |
+| Either answer for what was issued while a mark on its owner was on its way | S `Revocations.surelyKill`, D `Marks.onOwner`, I `may_have_killed` |
+| A refusal from when a mark is sent, or until its unlock arrives | S `mayKill`, `mayLock`, `mayLockLocally`, D `mayApply`, `lockDuty`, I `may_be_blocked` |
+| A refusal on a record that has taken a locked box | S `passLocksOn` |
+| Emergency access for 10 s after a heal, unless its server is `current`, and its refusal in a cut's first 3 s | S `hasHealed`, D `NightCheck.byItsCut` |
+| An unanswered request to extend, as one of the two | S `mayPair`, D `Extensions.mayCover` |
+| A denial once a logout is sent, or a dead sign-in's refused logout | D `Login.loggingOut`, `ChangeCheck.dutyOf` |
+
+### A command does not name its login
+
+| Accepted | Where |
+|---|---|
+| A permit for an ended, unrevoked shell beside a live login on its [line](../docs/internals/shells.md#lines) | S `Lines.mayBeLive`, D `mayHaveLiveLogin`, I `joiners`, `may_borrow_rights` |
+| Linux's look-up before a login | D `Need.LINE` |
+| A revoked Junos login's exec, beside a live one | S `CommandCheck.isJunos`, D `Line.Kind.UNASKED` |
+| A permit for a revoked shell whose plain name an admin has closed. Nothing else excuses a revoked command past P6's deadline | S `isClosedOver` |
+
+### A revocation retires names
+
+| Accepted | Where |
+|---|---|
+| A refused login or good command under a name that may be retired | S `mayBeOutOfUse`, `mayBeRetired`, D `NamedLines.retiring`, `by`, I `may_end`, `sequences.py` |
+| A refused login on a revoked shell's line, or under a name that its mint did not give | S `mayMeetAMissedShell`, D `ignoredName`, I `Call.joins` |
+| A refused Linux look-up under a stand-in's ended name | S `NameCheck.mayHaveEnded` |
+| Retired names on a record that took a marked device's address | S `earlierHeirsOf` |
+| A standing name on IOS after a change of region, or on NX-OS after 16 others, and a spare one on Linux | S `mayShareLines`, `mayOfferTheStandingName`, `mayOfferASpareName` |
+| A denial on an IOS port that another login may have [taken unseen](../docs/internals/shells.md#ports-of-their-own) | S `mayLoseItsPort`, `mayBeOnAnothersPort`, D `sharerMayBeRevokedUs`, `doubtFromUs` |
+
+### A token or code works once
+
+| Accepted | Where |
+|---|---|
+| A refusal if an unanswered request may have spent it | S `rivalsOf`, `maySeemSpent`, D `Cause.SPENT`, I `spent`, `rivals` |
+| A refused code after too many that were wrong or undecided | S `SignInCheck.check`, I `_code_sign_in` |
+| A resend's first answer again, after a mark or across the ceiling | S `checkDecision`, `isRetry`, I `asked_at`, `_repeats_a_stale_refusal` |
+| Another refusal for a resend after 60 s, or for a sign-in's retry after 2 minutes | S `RECEIPT_MS`, `isForgotten`, `RETRY_MS`, D `Times.RECEIPT`, I `RECEIPT_S` |
+
+### Logins end, and so does a cut region's service
+
+| Accepted | Where |
+|---|---|
+| Either answer within 1 s of an expiry | S `CLOCK_SLACK_MS`, D `CLOCK_SLACK`, I `EXPIRY_SLACK_S` |
+| A denial once a login may have expired or logged out | S `earliestEndMs` |
+| Any answer after its shell has ended or its device has given up | S `Shell.closedMs` |
+| A refusal from just before the ceiling until the region is confirmed again | S and D `mayBeStale`, I `maybe_stale` |
+
+### A shard denies what it has forgotten
+
+| Accepted | Where |
+|---|---|
+| A denial of a login that its shard may have [dropped or lost](../docs/internals/shells.md#memory) | S `mayBeForgotten`, `mayHaveArrived`, D `keptUntilUs` |
+| A listing without such a Junos shell, or one that was closed or taken for another | S `Listings.mayOmit` |
+| A refused token from before its shard restarted in doubt | S `Outages.mayDoubt` |
+| A denial after a device's removal, or a change of its name, region or platform | S `mayBeMoved`, `Moves.since` |
+| A denial, or no decision, after its home was [drained as lost](../docs/draining.md) | S `losesItsHome`, `checkServed`, D `mayPart`, `mayMissItsToken` |
+| No decision on an ended token or Junos login that another region may know | S `mayNeedItsHomesWord`, `mayNeedAnotherRegionsWord` |
+| A denial of all that is older than a [restored](../docs/backups.md) directory | D `Restores` |
+
+### A local lock follows its box
+
+These are in the simulation's `LocalLockCheck`.
+
+| Accepted | Where |
+|---|---|
+| A permit under the lock of a name that the box has left | `movedMs` |
+| A lock on the box's new name, or in its new region | `followsItsBox`, `checkHeir` |
+| A refused lock on a name that no recent record has | `check` |
+| A lock that is refused or stays local, behind the horizon | `isBehindTheHorizon` |
+
+### Changes can conflict
+
+| Accepted | Where |
+|---|---|
+| `conflict` for one attempt, while another is saved | S `Change.isRefused` |
+| `conflict` for an edit that was overtaken five times, or that a fault made [late](../docs/api.md#requests-that-arrive-late) | I `overtakings`, `is_excused` |
+| `conflict` for a revert while a region's audit log is out of reach | I `_may_lack_the_log` |
+
+### A server is away or isolated
+
+| Accepted | Where |
+|---|---|
+| Silence, or a broken connection, from a dead, paused or starved server | S `ranThroughout`, D `mayBeAway`, `mayBeOut`, `PowerLosses`, I `Timeline.down` |
+| A [denial just after a pause](../docs/overload.md#deadlines) | S `Wakes.mayRepeat`, D `mayHaveHadNoTime` |
+| A denial from a server that reaches nobody | D `mayReachNobody`, I `Timeline.isolated` |
+| Any failure but a command's, at an isolated server or on a slow disk | D `mayBeImpaired` |
+| ERROR in place of an excused denial, to a `no_fallback` device | D `hasNoFallback` |
+| Silence toward an unknown box | S `UNKNOWN_BOX` |
+
+### A shard has no leader or no majority
+
+| Accepted | Where |
+|---|---|
+| Any failure but a command's, for the 2 s of P12 | D `mayMeetHandOver`, I `held_up` |
+| A failure in an election, beside a second fault | S `Judge.served`, I `_store_outage` |
+| A failure while a shard lacks two members, and for 5 or 10 s after | D `storeMayBeDown`, I `_no_quorum` |
+
+### The directory or another region is out of reach
+
+| Accepted | Where |
+|---|---|
+| A failed code sign-in or change, until 10 s after such a fault | S `servedInPeace`, D `directoryMayStall`, I `_directory_outage`, `lag` |
+| A failure for a device whose home is across a cut, or lags | D `mayMissHome`, I `Timeline.outage` |
+| A failed mint in a cut, with a newer sign-in from outside | D `mayUseNewerSignIn`, I `_is_ahead_of_its_region` |
+| Missing records of a region that the search names as silent | D `AuditCheck.outOfReach` |
+
+### New work gives way in an overload
+
+| Accepted | Where |
+|---|---|
+| A refused mint or sign-in for 10 s after a server's start, or while [CPUs are full](../docs/internals/checker.md#overload) | D `isRefusalWhileCold`, `isRefusalWhileFull` |
+| One broken accounting connection for each `no_fallback` device, as a new server [sends devices on](../docs/overload.md#spreading-devices) | D `HangUps` |
+
+## From "Shells"
+
+Any others stay, since the new one may be a late copy whose shell never opened. A logout of one of them denies the port until a later login is known to have opened. These show that:
+
+- Its start record, or the older login's stop.
+- Its answer to a password prompt that followed the older login, if the server decided within 1 s. IOS is always prompted.
+- On a device that sends its password unasked, an exec for each login on the port, counted from the oldest. An exec that may be a repeat, or may have waited in a paused server, does not count.
+
+For about a day after a record takes another's address, either box may be there. An older login under the plain name then works only while the former record's shard knows of no login or [note](../docs/internals/shells.md#memory) on that port.
+After two changes of a record's prefix, the same goes for an ended shell on that port of any of its boxes.
+
+After these events, a login may have taken a port unseen. A later revocation of the user then ends the known login too, unless it is of a token for another device.
+
+- The shard restarted from disks that may be old, was overridden, or was upgraded from 0.4.0 or earlier.
+- The user logged in to the same box over RADIUS.
+- The box's address went to another record or region. A login under a retired plain name then fails with `no_store` until the region's other shards have caught up.
+- The region was [called lost](../docs/draining.md), within about a day. A token's serial says if it was minted after that. Only the new home can redeem such a token, so its revocation spares other ports.
+
+Revoking a token for another device retires the standing name but spares the login, unless its box may once have had another record.
+
+Otherwise, start and stop records decide only what is listed and disconnected. A login adds a session to its line, as does a request on a line with none. A start record confirms it or adds another. A stop ends the session with its task id, or else an unconfirmed one. Copies of a line's last 64 records are ignored.
+
+A Junos stop names no session, so a stand-in hears of one only once the device's home has no session left on the line. For about a day after a rename, a move or a lost region, a stop may be an older shell's. It also goes to the former record's shard, and a later mark lists its login again.
+
+Closing a line unlists its logins. On an unasked line, a later mark, local lock or removal lists the unrevoked ones again. They then get a Disconnect-Request, unless that could end a good session.
+
+## From "The drill's checker and report"
+
+| Name | Is retired by a revocation of |
+|---|---|
+| A sign-in's | The device, or a token of that sign-in for the device |
+| The standing one, if it is tagged or its line is shared | The device, the principal, or any of its sign-ins and tokens. A token for another device ends no open shell |
+| The plain one on `ios`, `junos` or RADIUS, and the offered one over RADIUS | Nothing |
+
+From feature level 7, only a stand-in's mint may give a sign-in's name as `standing_user`.
+
+The checker does not take a server's word that it is overloaded. A mint or sign-in [may be refused](../docs/internals/excuses.md#new-work-gives-way-in-an-overload) only for 10 s after a restarted server's first answer, or for 2 s after the kernel showed full CPUs. One CPU is full at 75%, eight at 91%, and thirty-two at 96%.
+
+## From "Formats"
+
+An audit folder also has these files, with no version.
+
+| File | Holds |
+|---|---|
+| `.numbered-to-N`, `.time-N` | In their names, the highest file number and the last known group time |
+| `.FILE.sums` | The checksums of an uncompressed file |
+| `.servers`, `.addresses` | When each server last polled, and each host name's last address |
+| `copies/.heard-ID`, `.unfinished-ID`, `.old-files-ID` | In their names, the servers that the member has heard from, those that may still be writing, and those with files that no member has yet |
+| `copies/.newest`, `.taken-*`, `.begun-*` | The member's newest records and files, by which it notices a loss. From level 5, `.taken-*` is in `ID.notes` in `run_dir`, and `.notes-in-memory` says so |
+| `copies/.sealed` | The ends of the runs that the member has checked for unsigned records |
+| `copies/.journal-*` | Records whose own files may not be synced yet |
