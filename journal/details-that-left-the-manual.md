@@ -427,3 +427,103 @@ An audit folder also has these files, with no version.
 | `copies/.newest`, `.taken-*`, `.begun-*` | The member's newest records and files, by which it notices a loss. From level 5, `.taken-*` is in `ID.notes` in `run_dir`, and `.notes-in-memory` says so |
 | `copies/.sealed` | The ends of the runs that the member has checked for unsigned records |
 | `copies/.journal-*` | Records whose own files may not be synced yet |
+
+## From "The audit log"
+
+- A shard has no leader, no directory member answers, or new records take over 9.5 s to reach the store members.
+- Two members are silent.
+- One member is silent or has just started, and may hold more than the others. That is so during a refill, or after a server has crashed or lost files.
+- A member lost records or rebooted as a server stopped, or a stopped server has uncopied files from 0.1.0. The members' logs name the server. Start it, or a replacement with its id. One that was down [through the upgrade](../docs/upgrading.md#from-010-to-020) goes unnoticed.
+- The region has lost records of the period, as in a [rebuild](../docs/runbook.md#rebuild-a-region). This goes by counts that each server reports once a minute, for its last 64 runs. If the last record that it reported is gone, so may be all until its next start.
+
+A mint or login waits for the log only if that has lately failed. Its shard keeps the record as a **deposit** until the log has it. If the server dies first, another writes it with `recovered_from`. That takes about 3 s, or 30 s from another region, or ten minutes from [crowded servers](../docs/configuration.md#many-servers-on-one-host).
+
+So two `ok` records with the same `event` and `token` describe one request. One that failed after its shard's commit can leave an `ok` and a failure, with the same `token` or `attempt`.
+
+- Passwords and keys in their known forms, as in `username bob password 0 [secret] role admin`. Those include SNMP communities, HSRP and IPsec keys, URLs, assignments, JSON, hashes, and the arguments and input of tools such as `sshpass`, `curl`, `openssl` and `passwd`. This holds inside `sh -c`, `ssh`, `vtysh -c` and EEM too.
+- Each word after a hint such as `md5` or `pin`, except common keywords, small numbers, addresses, files and group names. After a mere subject such as `user` or `snmp`, lower-case words stay too. A program's option with such a hint loses its value.
+- A command of one word with digits, symbols or mixed case, unless it is a keyword or a path.
+- In a description or banner, the word after `pw`, `password`, `secret` or `psk`.
+- Words spelt like passwords, after a hint there or among an unknown program's arguments. These have three kinds of character, or eight letters and digits.
+
+With the trait [`chains`](../docs/platforms.md#grammar), a command after `;` stays readable.
+
+Before it answers, a server syncs each record to its own disk and to a store member of its region, or to two members if its disk is bad. The member copies it to a second within about a second. A slow machine is passed over after 200 ms. If the members are on three machines, a server avoids its own, but it cannot see that virtual machines share a host. From level 7 it uses one shard's members, and the next shard's while any is down or full.
+
+Missing copies are made again: at once for an empty disk, and after a minute for an absent member.
+
+in 10 s a server records 200 from one address, device or spent token, and after 2,000 only three from each of 1,000 sources. The rest are `suppressed`.
+
+## From "The HTTPS API"
+
+A request can wait at a paused server until its sender has given up and done something else, which it must not then undo. It counts as **late** if:
+
+- the server stood still for over 0.3 s after it arrived;
+- it took over 1 s to arrive in full, or is over 10 s old;
+- its header `Latchkey-Age-Ms` gives an age over 2 s; or
+- the directory took over 1.2 s to answer a question about it.
+
+| A late request | Gets 409 `conflict` if |
+|---|---|
+| An unlock that names no `lock` | A lock on the subject is newer, or is local and at most 5 s older |
+| A change or a reseal | The estate changed meanwhile, other than by requests for roles. Also if it edits a principal and anyone enrolled, or it removes, renames or moves something that was locked meanwhile |
+| A sync | A later run of its job was saved, or an engineer that it edits has changed |
+| A request for a role, or an approval | The request, its author or its grant may have changed |
+| An invitation | Anything was saved meanwhile |
+| A drain or an undrain | Another was ordered meanwhile |
+
+Check the present state, and send a new request if you still want it. Revocations, locks, denials and retries of saved requests are never late.
+
+## From "Logins and revocations"
+
+A job gives `logout` its key. That ends each sign-in that the key made in the last 30 days under the same `LATCHKEY_HOME`, or the same `TMPDIR` if that folder is read-only. If both are, it ends all that the key made with that host name and `LATCHKEY_HOME`.
+
+On IOS, Latchkey trusts a port only if it has [seen every login there](../docs/internals/shells.md#ports-of-their-own). It may not have after a RADIUS login or a loss of data, or for about a day after a change of address or region, or a [lost region](../docs/draining.md#a-lost-region).
+A good shell may then be denied, above all after another revocation of its user, and tokens may come with the standing name. "About a day" is the ceiling plus the lifetimes of a sign-in, a token and a login.
+
+Each has Message-Authenticator, User-Name in lower case, Event-Timestamp, the device's address and port, and any Acct-Session-Id.
+
+## From "Directory and store members"
+
+If a region's disks go back to backups, the directory loses nothing, but the region's shards do. A shard that finds this logs `This shard was restored from backups`, and [allows for lost shells](../docs/internals/shells.md#lost-state). After a plain loss of power, open shells go on.
+
+### Why a restore and a loss of power cost the same
+
+Disks that lost power at noon look exactly like disks from a noon backup. So in both cases:
+
+- A shard **ends its unspent tokens** if two of its members rebooted together, since one may have been spent.
+- The directory member waits for both peers, or for you to vouch.
+- A region that returns during a cut [trusts its disks](../docs/limits.md#restores-and-loss-of-power). After a restore it then lacks later revocations until the heal, and may not list lost shells. [Rebuilding it](../docs/runbook.md#rebuild-a-region) avoids that.
+
+## From "Upstream servers"
+
+### An upstream from before 0.6.0
+
+The [upgrade](../docs/upgrading.md) treats each such device as if it had just got its upstream, but retires no name. Where the third limit applies, open shells are denied, and the next login works.
+
+## From "Backups"
+
+### How long it takes
+
+| Devices | File | `backup` | `restore` | From the members' start until all is well |
+|---|---|---|---|---|
+| 45,000 | 5.7 MB | 3.2 s | 16 s | 9 s |
+| 450,000 | 44 MB | 11 s | 32 s | 29 s |
+
+A region refuses logins and commands for part of that last step. These are single runs in an idle [lab](../docs/internals/lab.md) on 8 virtual CPUs.
+
+## From "Configuration"
+
+Threads that serve TACACS+. With 0 they follow the load, up to one for each CPU and at most 12. Each RADIUS port has half as many more, or with 0 three for every eight CPUs: at least one, and then at most four
+
+## From "Engineers from LDAP"
+
+A first run took 5 s for 7,000 people and 32 s for 70,000 (`bench/sync.py`, once on four CPUs).
+
+## From "Seeing what is configured"
+
+With 450,000 devices, an export took about 10 s on 8 virtual CPUs.
+
+## From "Principals, inventory and policy"
+
+A last row with no line end is refused if its last cell looks cut short. Other truncated files look complete, so apply an export only if its download succeeded.
