@@ -32,6 +32,7 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [Splitting the build into modules](modules.md)
 - [A manual arranged by reader](a-manual-by-reader.md)
 - [Details that left the manual](details-that-left-the-manual.md)
+- [A second newcomer's read, and a shorter manual](a-second-newcomers-read.md)
 - [Releasing 0.5.0](releasing-0.5.0.md)
 
 ## Logins and revocation

@@ -1,6 +1,6 @@
 # Details that left the manual
 
-Eight pages of the manual were cut from 16,200 words to 9,700. These parts describe inner workings or rare cases that a contributor may need, and an operator seldom does. They are as they stood in 0.7.0, and are not kept up to date.
+The manual was shortened twice for 0.7.0. The sections named "From ..." are passages as they stood before the second cut. All these parts describe inner workings or rare cases that a contributor may need, and an operator seldom does. They are as they stood in 0.7.0, and are not kept up to date.
 
 ## Spare names
 
@@ -527,3 +527,100 @@ With 450,000 devices, an export took about 10 s on 8 virtual CPUs.
 ## From "Principals, inventory and policy"
 
 A last row with no line end is refused if its last cell looks cut short. Other truncated files look complete, so apply an export only if its download succeeded.
+
+## From "Backups"
+
+| Only that region knows of | The directory then |
+|---|---|
+| A lock, a revoked key or a removed principal or grant | Saves it |
+| A revocation | Retires its plain names. It revokes a device again if there are services |
+| A changed principal, or a changed or removed device | Locks it. A lost `reseal` changes every device |
+| A changed grant or role | Removes the grant, and keeps its `deny_always` rules |
+| An [outline](../docs/internals/architecture.md#marks-go-ahead-of-bulk-edits) of changes | Locks or retires whatever they may have narrowed |
+| A new record, or an unlock | Does nothing. Make the change again |
+
+Records that you have already applied as the region has them are left alone, so apply your files soon. If no admin would be left, the directory takes the region's.
+
+## From "Principals, inventory and policy"
+
+A pattern costs about one **step** for each character, and two for each copy in a repeat such as `x{1000}`. `apply` allows 20,000 steps in a pattern (2,500 optional ones in a row), a million in a role, and five million in all.
+It also refuses the letters U+1C80 to U+1C88, so write `[^\x00-\x7F]` to match everything outside ASCII.
+
+Judging a command may take 50 million steps, and a million for each further role. A rule that cannot be tried within these limits fails closed: a deny applies, and a permit does not.
+
+- An argument with spaces is matched as its words, and a blank one as `''`. Among the options of `sudo` and in a program's name, its spaces become `␣`. Quote such an argument for `policy explain`.
+
+A last row with no line end is refused if its last cell looks cut short. Other truncated files look complete, so apply an export only if its download succeeded.
+
+## From "Draining"
+
+- A shard that loses state within three minutes of a move gives an error for an unknown token, for that long, if another shard is silent.
+
+## From "Local locks"
+
+If another record takes a locked device's address, it gets a local lock of its own. Unlock each name separately.
+If that record is a whole network, the lock covers only that device and stays `held`. Lifting it revokes the whole network's logins.
+
+You cannot move a locally locked device to another region, unless the lock's region does not answer. In that case the new region serves the device until the lock reaches it at the heal.
+
+## From "Exporting the audit log"
+
+Syslog acknowledges nothing. Latchkey opens a connection every 2 s, and counts records as delivered once theirs and the next have closed cleanly. They are still lost if the collector drops or cuts them, dies with older ones in memory, or loses power before a sync. So they are if a load balancer ends TLS or switches collectors.
+
+## From "Upstream servers"
+
+| Request | The next upstream server is asked | If none answers | Most at once, per server |
+|---|---|---|---|
+| Login | After 1 s with no connection, 2 s with no prompt, or 60 s with no verdict | ERROR | 512 |
+| Shell or command | After 0.4 s | FAIL after 1.6 s, or ERROR with [`no_fallback`](../docs/devices.md#when-one-server-cannot-decide) | 512 |
+| Accounting | After 5 s | It waits in memory for 10 minutes | About 12,000 |
+
+Accounting records may reach the upstream twice, out of order or never. Latchkey's audit log has them all.
+
+## From "Formats"
+
+Processes hear of a commit at slightly different times. That is safe, since each already supports the level, missing components read as zero, and a group logs no command that its level cannot express. A process's level never falls, even after a restore.
+
+| Compressed audit files | `LKA1` or `LKA2` at the end, once they are closed |
+| A page of a `*.columns` audit file | `LKC1` |
+| `copies/.keys-*`, an index across audit files, which is made again if it is lost | `LKF1` at the end |
+
+## From "The audit log"
+
+| `extend` | `for`, `state`, `people`, `until` |
+| `extension_ended` | `people`. Each server that knew of it writes one, as `expired` or `healed` |
+
+## From "Drills"
+
+- Give every part the same workload, `--scale`, `--seed` and `lab.json`, and the cluster's settings as `--set`.
+- Every part must reach every server over IPv4, through any cut, and the machines' clocks must agree.
+- `--play west:2/5` keeps a part to the second fifth of west's devices.
+- Wait a minute between runs, so that no code is used twice.
+- To check P13, add `--search-audit lab.json` to the check.
+
+## From "Simulation"
+
+A run has 60 or 150 s of traffic and faults, and must then recover. Users log in under any name that they have had, and thieves replay codes and tokens. Devices are few, so logins often share a line, and they lose, repeat or delay their records. Admins revoke, lock, flood, close names unchecked, and edit devices.
+
+| Faults | |
+|---|---|
+| Paths | Cuts of a region or a link, one way or both; flapping; delays of up to 2.5 s; messages that arrive after the heal |
+| Processes | Crashes and pauses between any two steps; too little CPU; slow views; isolation |
+| Disks | Slow and hung syncs; power loss; wiped or rolled-back members; deleted, replayed or damaged snapshots |
+| Clocks | Jumps of 1 s to 11 days, either way, also while a group is down |
+
+Faults overlap freely, within the [assumptions](../docs/promises.md#what-is-assumed). A seed may add short lifetimes, an upgrade, a lost shard, growth, drains, local locks or a restore.
+
+## From "Single sign-on"
+
+To sign on from your own program, send these to any servers:
+
+1. `POST /v1/sso/attempts` with a `redirect_uri`. Keep the reply's `attempt` secret, and send the browser to its `authorization_url`.
+2. `POST /v1/sso/proofs` with the `attempt`, and the query that the browser returned with as `response`. If this reply is lost, begin again.
+3. `POST /v1/sign-ins` with the `proof` and a `request_id`, which you may retry for two minutes.
+
+An attempt and its proof end after ten minutes, or at a revocation. After a 503 `no_sso` or `no_provider`, try another server.
+
+## From "Engineers from LDAP"
+
+| A locked engineer returns under another name | They are left out until the old name is unlocked. A [local lock](../docs/local-locks.md) that a rename overtakes covers both names |
