@@ -3,7 +3,7 @@
 One file for each design decision: the problem, the options tried with their numbers and commits, the wrong
 guesses, and the choice. An entry tells how things stood when it was written; [`docs/`](../docs) has the present.
 
-"The design" is the plan that the project started from. [Architecture](../docs/internals/architecture.md) and
+"The brief" is the statement of what Latchkey must do, and "the design" is the plan that the project started from. [Architecture](../docs/internals/architecture.md) and
 [Promises](../docs/promises.md) describe what became of it.
 
 The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and those whose names begin with `c-` are about checks.

@@ -1,6 +1,6 @@
 # A service's password is one long sign-in
 
-Issue 66. See [programs that store a password](../docs/services.md), and [P19](../docs/promises.md).
+See [programs that store a password](../docs/services.md), and [P19](../docs/promises.md).
 
 rancid and its kin keep one user name and one password in a file. The server that gets such a password mints a token for it and redeems that token itself. So marks, grants, limits and audit records needed no second path, at the price of two commits for a login.
 

@@ -51,7 +51,7 @@ but at the peak it took 8.48 cores with the flags and 8.72 without, and its devi
 
 The slowest command counts from when it was due, and so includes its tries at closed ports. These are single runs in which several things changed at once, and the third had less other work beside it.
 
-The pass did not carry over to the full workload. At 0166927 [three fresh seeds](../docs/overload.md#a-restart-storm) had no wrong or missing answer to a command, and every server answered within 7.5 s. But all three failed
+The pass did not carry over to the full workload. At 0166927 [three fresh seeds](../docs/overload.md#what-was-measured) had no wrong or missing answer to a command, and every server answered within 7.5 s. But all three failed
 on refused mints. The load took 9.3 cores in them against 8.3 in the run that passed, so the machine was slower. Commands queued for 100 to 400 ms even between the faults, and the throttle did what it is for. The drill excuses
 a refusal only when 96% of the CPUs are busy, and on this kernel six or more stay idle while threads wait. Judging by the wait for a CPU would describe that better. We did not change it, since it would have been a new excuse, made to pass our own run.
 

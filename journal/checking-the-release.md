@@ -54,7 +54,7 @@ Each cause is read from the record and the code. None was repeated by a script. 
 | Count | What happened | Verdict |
 |--:|---|---|
 | 3 | `growrestore`: a region had been cut off during a restore. Two seconds after the heal it minted a token for a sign-in of the new era, and took the login. The era arrived within a second. The exec was denied as `revoked`, and two listings said `revoked` | **New**, against P11. The token seems to count as the old era's. [Backups](../docs/backups.md#what-a-restore-ends) ends only earlier tokens. It errs toward denial |
-| 4 | `uprestore`: a job's logged-out NX-OS shells got permits 6 to 9 s after the last live shell on their line had stopped. An exec there had been sent twice, past a server that was stopping | **In no known issue.** [Shells](../docs/internals/shells.md#counting) says that such an exec can pass later logins' rights on, and that the cure is a guess. The changelog of 0.3.0 calls it fixed. The shard's leader ran 0.3.0 at level 3, but `RightsGuess.startedBy` is the same in 0.4.0 |
+| 4 | `uprestore`: a job's logged-out NX-OS shells got permits 6 to 9 s after the last live shell on their line had stopped. An exec there had been sent twice, past a server that was stopping | **In no known issue.** [Shells](../docs/internals/shells.md) says that such an exec can pass later logins' rights on, and that the cure is a guess. The changelog of 0.3.0 calls it fixed. The shard's leader ran 0.3.0 at level 3, but `RightsGuess.startedBy` is the same in 0.4.0 |
 | 9 | `cuts`, two NX-OS stories: a further session's start was late, and the line's other shell stopped. One stayed barred after its start came, since its user had a mark | Known issue: a further session's start is late or lost |
 | 2 | `single`, NX-OS: the same, but the late start was the first session's | The same known issue |
 | 1 | `cuts`, EOS with no clock: the late stop of a logged-out shell, whose start had not come, ended a new login's rights | Known issue: a stop ends a newer shell's rights |

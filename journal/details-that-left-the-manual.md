@@ -412,7 +412,7 @@ Closing a line unlists its logins. On an unasked line, a later mark, local lock 
 
 From feature level 7, only a stand-in's mint may give a sign-in's name as `standing_user`.
 
-The checker does not take a server's word that it is overloaded. A mint or sign-in [may be refused](../docs/internals/excuses.md#new-work-gives-way-in-an-overload) only for 10 s after a restarted server's first answer, or for 2 s after the kernel showed full CPUs. One CPU is full at 75%, eight at 91%, and thirty-two at 96%.
+The checker does not take a server's word that it is overloaded. A mint or sign-in [may be refused](../docs/internals/excuses.md#refusals) only for 10 s after a restarted server's first answer, or for 2 s after the kernel showed full CPUs. One CPU is full at 75%, eight at 91%, and thirty-two at 96%.
 
 ## From "Formats"
 
@@ -433,7 +433,7 @@ An audit folder also has these files, with no version.
 - A shard has no leader, no directory member answers, or new records take over 9.5 s to reach the store members.
 - Two members are silent.
 - One member is silent or has just started, and may hold more than the others. That is so during a refill, or after a server has crashed or lost files.
-- A member lost records or rebooted as a server stopped, or a stopped server has uncopied files from 0.1.0. The members' logs name the server. Start it, or a replacement with its id. One that was down [through the upgrade](../docs/upgrading.md#from-010-to-020) goes unnoticed.
+- A member lost records or rebooted as a server stopped, or a stopped server has uncopied files from 0.1.0. The members' logs name the server. Start it, or a replacement with its id. One that was down [through the upgrade](../CHANGELOG.md#020) goes unnoticed.
 - The region has lost records of the period, as in a [rebuild](../docs/runbook.md#rebuild-a-region). This goes by counts that each server reports once a minute, for its last 64 runs. If the last record that it reported is gone, so may be all until its next start.
 
 A mint or login waits for the log only if that has lately failed. Its shard keeps the record as a **deposit** until the log has it. If the server dies first, another writes it with `recovered_from`. That takes about 3 s, or 30 s from another region, or ten minutes from [crowded servers](../docs/configuration.md#many-servers-on-one-host).

@@ -1,6 +1,6 @@
 # Emergency access rests on the last known state
 
-Issue 66. [The page for the night](../docs/emergency.md) says how it is used, and [P18](../docs/promises.md) what it promises.
+[The page for the night](../docs/emergency.md) says how it is used, and [P18](../docs/promises.md) what it promises.
 
 ## Decisions
 

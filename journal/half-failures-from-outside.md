@@ -37,7 +37,7 @@ was revoked and stopped, and the late start then arrived. The line kept one shel
 ## On separate machines
 
 "The first set" of faults is the half failures in the table further down, and "the second" the regions' faults.
-The [README](../independent-check/README.md#a-cluster-on-other-machines) has the method. These are all the runs up to 0.2.0, which asked for 360 logins a second.
+`independent-check/README.md` has the method. These are all the runs up to 0.2.0, which asked for 360 logins a second.
 
 | Commit | Faults | Logins a second | Result |
 |---|---|---|---|

@@ -108,5 +108,5 @@ but a bar must rest on a count that no guess can change.
 
 The 30-minute run then passed (450c3bb, seed 153915581), with 87,769 denials of expired logins and no violation in 132 million answers.
 
-What is left is in [the manual](../docs/logins.md#lifetimes). A shell that is past its lifetime works while another on its line is
+What is left is in [the manual](../docs/logins.md#logging-out). A shell that is past its lifetime works while another on its line is
 live, and a mark saved after that expiry does not bar it.

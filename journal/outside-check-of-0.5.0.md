@@ -8,7 +8,7 @@ In the first pass, three good requests failed during a stall whose cause is not 
 
 ## Method
 
-The tools are [`independent-check`](../independent-check/README.md) and [`faults/regions`](../faults/regions/README.md). Each lab had 5 to 10 CPUs of one machine, and 80 ms between regions.
+The tools are `independent-check` and `faults/regions`. Each lab had 5 to 10 CPUs of one machine, and 80 ms between regions.
 The load was 12 to 30 sessions a second, and came in bursts in the regions' rounds. Except in `scenarios`, the recorder had one or two CPUs of its own.
 In the rounds under load it stalled for over 0.3 s once, for 0.33 s.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Upstream servers, the Python client and the console's cookie had tests of their own, but no check from outside had run them while nodes failed.
-A model that wrote none of them listed their promises from the manual, without reading their source, and wrote [`faults/upstreams`](../faults/upstreams/README.md).
+A model that wrote none of them listed their promises from the manual, without reading their source, and wrote `faults/upstreams`.
 
 The lab has three regions 80 ms apart, with one server each, on four CPUs. It has 72 devices with an upstream: six platforms, with a secret or a PROXY header, with and without `no_fallback`.
 Sessions arrive at 2.5 a second, with bursts of 15, and most go to a few devices. This tests answers, not capacity.

@@ -37,7 +37,7 @@ To test the judge, every seventh answer of the `sso` record was falsified. P1, P
 
 ## What was flagged
 
-- **20 were tokens from before west's reboot.** That is a [documented cost](../docs/members.md#why-a-restore-and-a-loss-of-power-cost-the-same).
+- **20 were tokens from before west's reboot.** That is a [documented cost](../docs/members.md#a-restored-region).
 - **11 were the bug that CI had found.** While the drained west was off, 30 of 1,090 redemptions elsewhere got an error or silence. With copied receipts, none of 907 did.
 - **Two are a case that bf6df363 leaves.** In `twice`, 17 of 680 redemptions got an error while west was off. All those tokens were minted while central kept west's devices.
   One was unspent, and worked only once west was back, against the manual. From reading the code: such a token names central, which is not drained, so `TokenSearch` asks nobody else, and central passes it on to west.

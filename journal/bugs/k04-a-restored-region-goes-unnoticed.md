@@ -26,7 +26,7 @@ inside a cut. That buys nothing, since no mark can arrive in a cut, and it would
 **A second attempt to keep tokens.** We tried to keep them when every directory member stayed up and saw the shard up to its last entry. Notes lag by up to half a second, so a token that is spent just after a backup then works twice.
 `RestoresTest.norThoughEveryDirectoryMemberSawTheShardUpToItsBackup` shows that, and failed with the rule in place. A note before each spend would close that gap, but only if logins stopped whenever the notes' keeper is away, against P7 and P12.
 A log entry that says "going on without the keeper" is rolled back with the rest. The asking server always knows, but nobody can list the servers that may have asked.
-So the loss of tokens stays, and the manual has [the proof](../../docs/members.md#why-a-restore-and-a-loss-of-power-cost-the-same) for it and for the two known issues of `RestoresTest`.
+So the loss of tokens stays, and the manual has [the proof](../../docs/members.md#a-restored-region) for it and for the two known issues of `RestoresTest`.
 The excuse `Blackouts.mayKeepRights` covered a whole region for good. It now covers the home shard, and ends when the line's logins expire.
 
 **Two members of three.** We asked whether tokens could be kept when the third member ran throughout. They cannot: the other two can spend one without it, and it sees the same silence either way (`RestoresTest.norThoughOneMemberRanThroughout`).

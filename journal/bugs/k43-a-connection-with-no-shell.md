@@ -18,4 +18,4 @@ Make the device end a connection with its last shell, or give it an idle time-ou
 
 We weighed retiring the name again, for this and for the lost start on NX-OS. It cures only the half in which the mark comes before the newer login. An engineer's logout is a mark too, so every engineer would lose the plain name
 within a day. Retiring it only at an admin's mark breaks the promised return of the plain name just as surely, in the commonest case.
-Denying every exec but the new login's first fails if the old connection asks first. The manual has [the proof](../../docs/internals/shells.md#why-a-hidden-shell-cannot-be-stopped).
+Denying every exec but the new login's first fails if the old connection asks first. The manual has [the proof](../../docs/internals/shells.md).

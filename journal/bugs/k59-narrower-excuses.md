@@ -24,7 +24,7 @@ Random runs also gained a Junos box, requests from a box's second address, and a
 
 **A fault in a check.** Seed 810000147 of `--moving` denied a shell whose line an admin had closed. The check took the kind of line from the record that the user knew, which was a platform behind. It now takes it from the listing.
 
-**Two bugs that the excuses had covered.** Both deny a good shell, and both fit [two histories](../../docs/internals/shells.md#what-no-shard-can-decide). `GuessedRightsTest` is expected to fail on them.
+**Two bugs that the excuses had covered.** Both deny a good shell, and both fit [two histories](../../docs/internals/shells.md). `GuessedRightsTest` is expected to fail on them.
 
 - A further Linux session whose start is lost, or looks like a copy, has no rights once the first has stopped. Giving a look-up rights would let anybody keep an ended line alive.
 - With no starts, the late stop of an expired shell ends the rights of the newer login to which its `elapsed_time` points.
