@@ -237,6 +237,9 @@ public enum Feature {
   /** A token's mark ends a shell on another port only if that token can have taken it unseen. */
   PORTS_BY_TOKEN(7),
 
+  /** Servers allow for the age of a page of busy lines, so a shard may give many the same one. */
+  SHARED_BUSY_LINES(7),
+
   /** A stop record reaches the shell that a box's former record lists. */
   STOPS_FOR_FORMER_RECORDS(7),
 

@@ -16,8 +16,10 @@ import java.util.function.Supplier;
 import latchkey.consensus.Done;
 import latchkey.consensus.GroupService;
 import latchkey.consensus.NotLeaderException;
+import latchkey.consensus.RecentReply;
 import latchkey.consensus.Replica;
 import latchkey.consensus.ReplicatedLog;
+import latchkey.consensus.SharedReply;
 import latchkey.consensus.Surroundings;
 import latchkey.feed.Notice;
 import latchkey.feed.Page;
@@ -99,6 +101,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   private final Prebuilder views;
   private final Ceiling ceiling;
   private final MintGate mintGate;
+  private final RecentReply newestLines;
   private @Nullable Witness witness;
   private @Nullable LockCourier courier;
   private @Nullable RestoreWatch restoreWatch;
@@ -127,6 +130,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
     fence = new RenameFence(around, shard, replica, state, this::clientOf);
     drainImporter = new DrainImporter(around, shard, replica, state, progress, this::clientOf);
     ceiling = new Ceiling(around, shard, replica, state);
+    newestLines = new RecentReply(around.loop());
     mintGate =
         new MintGate(
             around.loop(),
@@ -303,7 +307,8 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
         witness().handed.keep(pages, owed);
         yield completedFuture(Done.DONE);
       }
-      case StoreRequest.Report() -> replica.barrier().thenApply(_ -> witness().report(caller));
+      case StoreRequest.Report() ->
+          replica.barrier().thenApply(_ -> witness().recentReport(caller));
       case StoreRequest.ListPollers() -> completedFuture(witness().pollers.known());
       case StoreRequest.Extend(var asked) -> replica.submit(new StoreCommand.Extend(asked));
       case StoreRequest.ReadExtension() ->
@@ -637,11 +642,15 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
   }
 
   /** Hundreds of servers may start at once, and none of them needs this. */
-  private BusyLines busyBefore(long number) {
+  private SharedReply busyBefore(long number) {
     mintGate.noteRequest();
-    return mintGate.backlogMs() == 0
-        ? state.lines().busyBefore(number, replica.nowMs())
-        : BusyLines.NONE;
+    if (mintGate.backlogMs() != 0) {
+      return new SharedReply(BusyLines.NONE);
+    }
+    Supplier<BusyLines> page = () -> state.lines().busyBefore(number, replica.nowMs());
+    return number == Long.MAX_VALUE && Feature.SHARED_BUSY_LINES.isOnAt(state.level())
+        ? newestLines.orElse(BusyLines.MAX_AGE_MS, markIndex(), page)
+        : new SharedReply(page.get());
   }
 
   private <T> CompletableFuture<T> atIndex(long markIndex, Supplier<CompletableFuture<T>> then) {

@@ -133,6 +133,7 @@ public final class Core {
     shards = other.shards;
     depositors = other.depositors;
     witness = other.witness;
+    oneOfACrowd = other.oneOfACrowd;
   }
 
   /** So the servers of a region that is cut off spend nothing on looking for a way round. */

@@ -12,5 +12,8 @@ public record BusyLines(List<Live> lines, long next) {
   /** A line, as {@link LiveLines} would describe it. */
   public record Live(Line line, LineSummary summary) {}
 
+  /** A page may have been made this long before it was asked for. */
+  public static final long MAX_AGE_MS = 500;
+
   public static final BusyLines NONE = new BusyLines(List.of(), 0);
 }

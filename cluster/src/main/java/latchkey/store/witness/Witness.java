@@ -16,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import latchkey.consensus.Done;
+import latchkey.consensus.RecentReply;
 import latchkey.consensus.Replica;
 import latchkey.consensus.SharedReply;
 import latchkey.consensus.Surroundings;
@@ -50,6 +51,12 @@ public final class Witness {
 
   private static final long FORGET_SERVER_MS = 3_600_000;
 
+  /**
+   * A report lists every server, and every server asks for one. So it is reused for a millisecond
+   * for each so many of them, which keeps its share of the loop the same at any size.
+   */
+  private static final int SERVERS_PER_MS = 10;
+
   private final Loop loop;
   private final long ceilingMs;
   private final Replica<StoreCommand> replica;
@@ -62,6 +69,7 @@ public final class Witness {
   private final RegionLease lease;
   private final Rounds rounds;
   private final Watchers watchers;
+  private final RecentReply lastReport;
   public final Pollers pollers;
   public final HandedPages handed;
   private final Guesses guesses = new Guesses();
@@ -110,6 +118,7 @@ public final class Witness {
             PageReplies::ofAPatch);
     losses = RecentLosses.of(state.mirror);
     news = new Gate(loop);
+    lastReport = new RecentReply(loop);
     int ownRegion = around.layout().indexOf(region);
     watchers = new Watchers(this::liveServers, () -> around.layout().shardsIn(ownRegion));
     handed = new HandedPages(loop, replica, state);
@@ -355,6 +364,14 @@ public final class Witness {
 
   private static void keepNewer(Map<String, Polled> known, String server, Polled polled) {
     known.merge(server, polled, (one, other) -> one.atMs() >= other.atMs() ? one : other);
+  }
+
+  /** For a server. Its index and its locks are the present ones, since refusals rest on those. */
+  public SharedReply recentReport(Identity server) {
+    return lastReport.orElse(
+        servers.size() / SERVERS_PER_MS,
+        List.of(state.mirror.index(), state.localLocks().fingerprint(), replica.reign()),
+        () -> report(server));
   }
 
   public RegionReport report(Identity caller) {

@@ -76,7 +76,7 @@ public final class Preload {
         .thenCompose(
             page -> {
               for (BusyLines.Live live : page.lines()) {
-                cache.put(live.line(), live.summary(), askedAtMs);
+                cache.put(live.line(), live.summary(), askedAtMs - BusyLines.MAX_AGE_MS);
                 found.add(live.line());
               }
               return read(shard, page.next());

@@ -43,6 +43,7 @@ import latchkey.server.signin.SignIns.SignedIn;
 import latchkey.server.snapshot.MemoryStorage;
 import latchkey.server.snapshot.Seal;
 import latchkey.server.snapshot.Snapshots;
+import latchkey.store.witness.RegionReport;
 import latchkey.tacacs.AccountingReply;
 import latchkey.tacacs.AccountingRequest;
 import latchkey.tacacs.Arguments;
@@ -167,7 +168,11 @@ public final class Server extends Node {
 
   /** Reads the busy lines, as a real server does before it opens its ports. */
   public Attempt<List<Line>> preload() {
-    return ask(broker -> broker.preload(500), _ -> Outcome.DONE);
+    return ask(broker -> broker.auditedTo(audit).preload(500), _ -> Outcome.DONE);
+  }
+
+  public Attempt<RegionReport> report() {
+    return ask(Broker::regionReport, _ -> Outcome.DONE);
   }
 
   public boolean holds(LockHere lock) {
