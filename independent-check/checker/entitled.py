@@ -24,8 +24,11 @@ def is_excused(history, call):
     timeline, region, home = history.timeline, history.region(call), history.home(call)
     if call.is_verdict and call.op != "change":
         return False
-    if call.text == "revert" and call.reason == "conflict" and _may_lack_the_log(history, call):
-        return True
+    if call.text == "revert" and call.reason == "conflict":
+        if "did not answer" in call.detail:
+            return _may_lack_the_log(history, call)
+        if "cannot be undone" in call.detail:
+            return False
     if call.reason == "conflict" and not _may_be_refused_as_late(history, call):
         return False
     if met_an_outage(history, call):
@@ -53,9 +56,10 @@ def met_an_outage(history, call: Call) -> bool:
 
 
 def _may_lack_the_log(history, call: Call) -> bool:
-    """A revert reads the audit log, of whichever region took the change."""
-    outages = (history.timeline.outage(call.server, each, True) for each in history.run.shards)
-    return any(each.touches(call.sent, call.got) for each in outages)
+    """A revert reads the audit log, and its refusal names the regions that did not answer."""
+    named = [each for each in history.run.shards if each in call.detail]
+    outages = [history.timeline.outage(call.server, each, True) for each in named]
+    return bool(named) and all(each.touches(call.sent, call.got) for each in outages)
 
 
 def _may_be_refused_as_late(history, call) -> bool:

@@ -192,10 +192,23 @@ class Vetoes(Featured):
 
     def test_only_a_region_out_of_reach_excuses_a_refused_revert(self) -> None:
         self.fault("cut", "central", 40, 50)
-        self.change(45, [], text="revert", answer=NO, reason="conflict")
+        self.refuse_a_revert(45, "It may be in central, which did not answer.")
         self.breaks()
-        self.change(90, [], text="revert", answer=NO, reason="conflict")
+        self.refuse_a_revert(90, "It may be in central, which did not answer.")
         self.breaks("S1")
+
+    def test_a_cut_excuses_no_other_refusal_of_a_revert(self) -> None:
+        self.fault("cut", "central", 40, 50)
+        self.refuse_a_revert(45, "Change 1 cannot be undone for 1 of its 2 records.")
+        self.breaks("S1")
+
+    def test_a_cut_does_not_excuse_the_silence_of_another_region(self) -> None:
+        self.fault("cut", "central", 30, 80)
+        self.refuse_a_revert(60, "It may be in east, which did not answer.")
+        self.breaks("S1")
+
+    def refuse_a_revert(self, at: float, detail: str) -> None:
+        self.change(at, [], text="revert", answer=NO, reason="conflict", detail=detail)
 
 
 class Proofs(Featured):
