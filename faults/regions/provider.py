@@ -39,7 +39,8 @@ class Provider(ThreadingHTTPServer):
     def visit(self, url, subject):
         """Gives the query with which a browser would return. Each visit gets a new code."""
         asked, code = dict(parse_qsl(urlsplit(url).query)), uuid.uuid4().hex
-        self.codes[code, asked["code_challenge"]] = {"sub": subject, "nonce": asked["nonce"]}
+        claims = {"sub": subject, "nonce": asked["nonce"], "amr": ["mfa"]}
+        self.codes[code, asked["code_challenge"]] = claims
         return urlencode({"code": code, "state": asked["state"]})
 
     def id_token(self, claims):
