@@ -14,8 +14,8 @@ import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 
 /**
- * Marks a test of a bug in the README's known issues. It asserts what should hold, and is expected
- * to fail. It is then reported as skipped, and it fails the build once it passes.
+ * Marks a test of a bug in docs/known-issues.md. It asserts what should hold, and is expected to
+ * fail. It is then reported as skipped, and it fails the build once it passes.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
@@ -32,7 +32,7 @@ public @interface KnownIssue {
       } catch (AssertionError expected) {
         abort("A known issue: " + expected.getMessage());
       }
-      fail("This known issue no longer shows. Take it out of the README, and unmark the test.");
+      fail("This known issue no longer shows. Take it out of the manual, and unmark the test.");
     }
 
     @Override
