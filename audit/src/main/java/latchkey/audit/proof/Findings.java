@@ -3,8 +3,10 @@ package latchkey.audit.proof;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import latchkey.audit.Ranges;
 
@@ -15,7 +17,8 @@ final class Findings {
   /** By subject, the end of each range by its first number. */
   private final Map<Subject, TreeMap<Long, Long>> ranges = new HashMap<>();
 
-  private final List<Finding> others = new ArrayList<>();
+  /** A file is read twice if the auditor names both its folder and one above. */
+  private final Set<Finding> others = new LinkedHashSet<>();
 
   synchronized void add(Finding.Kind kind, String detail) {
     others.add(new Finding(kind, "", detail));

@@ -141,6 +141,17 @@ class VerificationTest {
   }
 
   @Test
+  void damageInAFolderThatIsGivenTwiceIsNamedOnce() throws IOException {
+    new Run("a").write(10).stop();
+    verify(all -> all.add("not a record"));
+    List<Path> nested = List.of(dir, dir.resolve("member"), dir.resolve("member/copies"));
+    var verification = new Verification(nested, List.of(AUTHORITY.certificate()));
+    assertThat(verification.run(nowMs()).findings())
+        .hasSize(3)
+        .containsExactlyInAnyOrderElementsOf(check(null).findings());
+  }
+
+  @Test
   void checkpointsCannotBeRemovedOrMadeAgain() throws IOException {
     var run = new Run("a");
     for (int minute = 0; minute < 3; minute++) {
