@@ -1,5 +1,7 @@
 package latchkey.audit;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,6 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -25,9 +28,28 @@ public record ClusterSearch(Supplier<Layout> layouts, Channel channel) {
    */
   public record Answer(Found found, Set<String> silent, List<String> unanswered) {}
 
+  /** A page, and the periods whose landmarks no member holds. */
+  public record Checked(Answer answer, List<Gap> gaps) {}
+
   /** Never fails. {@code skipped} members are not asked: they held up an earlier page. */
   public CompletableFuture<Answer> search(Search search, Set<String> skipped) {
     return channel.loop().call(() -> searchRegions(search, skipped));
+  }
+
+  /**
+   * A search, and its {@link #gaps}. Never fails. The landmarks are nearly always held already, so
+   * asking for them beside the search saves a round trip to the farthest region.
+   */
+  public CompletableFuture<Checked> search(
+      Search search, Set<String> skipped, List<Landmark> landmarks) {
+    return channel
+        .loop()
+        .call(
+            () -> {
+              CompletableFuture<Answer> answer = searchRegions(search, skipped);
+              return gapsByRegion(landmarks, (region, own) -> gapsBeside(answer, region, own))
+                  .thenCombine(answer, (gaps, found) -> new Checked(found, gaps));
+            });
   }
 
   /**
@@ -89,37 +111,64 @@ public record ClusterSearch(Supplier<Layout> layouts, Channel channel) {
   public CompletableFuture<List<Gap>> gaps(List<Landmark> landmarks, Set<String> silent) {
     return channel
         .loop()
-        .call(
-            () -> {
-              var gaps = new ArrayList<Gap>();
-              var asked = new ArrayList<CompletableFuture<?>>();
-              landmarks.stream()
-                  .collect(Collectors.groupingBy(it -> it.ifMissing().region()))
-                  .forEach(
-                      (region, own) ->
-                          asked.add(gapsIn(region, own, silent).thenAccept(gaps::addAll)));
-              return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
-                  .thenApply(_ -> Gap.merged(gaps));
-            });
+        .call(() -> gapsByRegion(landmarks, (region, own) -> gapsIn(region, own, silent)));
+  }
+
+  private static CompletableFuture<List<Gap>> gapsByRegion(
+      List<Landmark> landmarks,
+      BiFunction<String, List<Landmark>, CompletableFuture<List<Gap>>> inRegion) {
+    var gaps = new ArrayList<Gap>();
+    var asked = new ArrayList<CompletableFuture<?>>();
+    landmarks.stream()
+        .collect(Collectors.groupingBy(it -> it.ifMissing().region()))
+        .forEach((region, own) -> asked.add(inRegion.apply(region, own).thenAccept(gaps::addAll)));
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> Gap.merged(gaps));
+  }
+
+  /** It asks again after the search, unless every member answered both and nothing was missing. */
+  private CompletableFuture<List<Gap>> gapsBeside(
+      CompletableFuture<Answer> search, String region, List<Landmark> landmarks) {
+    List<RemoteHolder> members = membersIn(region);
+    CompletableFuture<Boolean> allHeld =
+        stocksOf(members)
+            .thenApply(it -> it.size() == members.size() && missingFrom(it, landmarks).isEmpty());
+    return search.thenCompose(
+        answer -> {
+          Set<String> silent = answer.silent();
+          boolean allAnswered = members.stream().map(RemoteHolder::id).noneMatch(silent::contains);
+          return (allAnswered ? allHeld : completedFuture(false))
+              .thenCompose(
+                  isWhole ->
+                      isWhole ? completedFuture(List.of()) : gapsIn(region, landmarks, silent));
+        });
   }
 
   private CompletableFuture<List<Gap>> gapsIn(
       String region, List<Landmark> landmarks, Set<String> silent) {
     List<RemoteHolder> members = membersIn(region);
+    return stocksOf(members.stream().filter(it -> !silent.contains(it.id())).toList())
+        .thenApply(
+            stocks ->
+                stocks.size() + 1 >= members.size() ? missingFrom(stocks, landmarks) : List.of());
+  }
+
+  /** Of those that answer. */
+  private static CompletableFuture<List<Ranges>> stocksOf(List<RemoteHolder> members) {
     var stocks = new ArrayList<Ranges>();
     return CompletableFuture.allOf(
             members.stream()
-                .filter(it -> !silent.contains(it.id()))
                 .map(it -> it.stockFromAfar().thenAccept(stock -> stocks.add(stock.held())))
                 .toArray(CompletableFuture<?>[]::new))
-        .handle(
-            (_, _) -> {
-              Ranges held = Ranges.union(stocks);
-              return landmarks.stream()
-                  .filter(it -> stocks.size() + 1 >= members.size() && it.isMissingFrom(held))
-                  .map(Landmark::ifMissing)
-                  .toList();
-            });
+        .handle((_, _) -> stocks);
+  }
+
+  private static List<Gap> missingFrom(List<Ranges> stocks, List<Landmark> landmarks) {
+    Ranges held = Ranges.union(stocks);
+    return landmarks.stream()
+        .filter(it -> it.isMissingFrom(held))
+        .map(Landmark::ifMissing)
+        .toList();
   }
 
   /** How the copies of each store member that answers stand. Never fails. */
@@ -150,7 +199,7 @@ public record ClusterSearch(Supplier<Layout> layouts, Channel channel) {
                     .filter(it -> it.id().equals(member))
                     .map(it -> it.describe().handle((_, failure) -> failure != null))
                     .findAny()
-                    .orElse(CompletableFuture.completedFuture(false)));
+                    .orElse(completedFuture(false)));
   }
 
   private List<RemoteHolder> members() {

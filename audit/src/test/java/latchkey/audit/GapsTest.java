@@ -3,6 +3,7 @@ package latchkey.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -10,6 +11,8 @@ import latchkey.audit.SimulatedRegion.Host;
 import org.junit.jupiter.api.Test;
 
 class GapsTest {
+  private static final Search ANY = new Search(List.of(), Place.before(0), Long.MAX_VALUE, 1);
+
   private final SimulatedRegion region = new SimulatedRegion(1, Map.of());
   private final List<Landmark> landmarks = new ArrayList<>();
 
@@ -45,6 +48,20 @@ class GapsTest {
     assertThat(gaps()).isEmpty();
   }
 
+  @Test
+  void lookingForGapsInAWholeLogAddsNoRoundTrip() {
+    writeDuring(0, 10);
+    var search = new ClusterSearch(() -> SimulatedRegion.LAYOUT, region.server.channel);
+    region.replyMs = 80;
+    var elsewhere = new HashSet<>(SimulatedRegion.LAYOUT.membersIn("central"));
+    elsewhere.addAll(SimulatedRegion.LAYOUT.membersIn("east"));
+
+    long beganMs = region.scheduler.nowMs();
+    region.settle(search.search(ANY, elsewhere, landmarks));
+
+    assertThat(region.scheduler.nowMs() - beganMs).isBetween(80L, 159L);
+  }
+
   private Landmark wholeRun() {
     return new Landmark(
         Ranges.of(region.server.id, "run", 1, 1000),
@@ -72,6 +89,10 @@ class GapsTest {
 
   private List<Gap> gaps() {
     var search = new ClusterSearch(() -> SimulatedRegion.LAYOUT, region.server.channel);
-    return region.settle(search.gaps(landmarks, Set.of())).join();
+    List<Gap> gaps = region.settle(search.gaps(landmarks, Set.of())).join();
+    var beside = search.search(ANY, Set.of(), landmarks);
+    assertThat(region.scheduler.runUntil(beside::isDone, 20_000)).isTrue();
+    assertThat(beside.join().gaps()).isEqualTo(gaps);
+    return gaps;
   }
 }

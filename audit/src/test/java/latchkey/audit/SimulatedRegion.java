@@ -44,6 +44,7 @@ final class SimulatedRegion {
   long longestWaitMs;
   int refused;
   int readLimit = 100;
+  long replyMs = 1;
   boolean isOnOneMachine;
   boolean hasCommands;
   int level = Level.NEWEST;
@@ -413,7 +414,7 @@ final class SimulatedRegion {
                     .handle(machine.identity(), request)
                     .whenComplete(
                         (bytes, failure) ->
-                            caller.schedule(1, () -> complete(reply, bytes, failure)));
+                            caller.schedule(replyMs, () -> complete(reply, bytes, failure)));
         callee.machine.process().schedule(scheduler.between(1, 4), answer);
       }
       return reply;

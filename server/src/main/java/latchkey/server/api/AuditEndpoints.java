@@ -115,18 +115,19 @@ record AuditEndpoints(Broker broker, ClusterSearch cluster) {
     CompletableFuture<Set<String>> doubted =
         landmarks.thenCompose(_ -> stranded).exceptionally(_ -> everyRegion());
     return CompletableFuture.allOf(stranded, doubted)
-        .thenCompose(_ -> cluster.search(filter.narrowing(search), skipped))
         .thenCompose(
-            answer ->
-                cluster
-                    .gaps(landmarks.exceptionally(_ -> List.of()).resultNow(), answer.silent())
-                    .thenApplyAsync(
-                        gaps ->
-                            reply(
-                                shown(by, answer.found(), filter, limit),
-                                answer,
-                                doubted.resultNow(),
-                                gaps)));
+            _ ->
+                cluster.search(
+                    filter.narrowing(search),
+                    skipped,
+                    landmarks.exceptionally(_ -> List.of()).resultNow()))
+        .thenApplyAsync(
+            page ->
+                reply(
+                    shown(by, page.answer().found(), filter, limit),
+                    page.answer(),
+                    doubted.resultNow(),
+                    page.gaps()));
   }
 
   static void noteSearch(Broker broker, SignIn by, String filters, Call call) {

@@ -97,9 +97,8 @@ final class PastEstates {
         .landmarks(timeMs, Long.MAX_VALUE)
         .thenCompose(
             landmarks ->
-                log.search(new Search(List.of(), Place.before(0), 0, 1), Set.of())
-                    .thenCompose(answer -> log.gaps(landmarks, answer.silent())))
-        .thenAccept(gaps -> checkIsEmpty(gaps.stream().map(Gap::region).toList()));
+                log.search(new Search(List.of(), Place.before(0), 0, 1), Set.of(), landmarks))
+        .thenAccept(page -> checkIsEmpty(page.gaps().stream().map(Gap::region).toList()));
   }
 
   private CompletableFuture<Void> read(String event, long sinceMs, Consumer<JsonNode> reader) {
