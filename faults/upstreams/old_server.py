@@ -6,8 +6,12 @@ It takes any password that starts with GOOD, and permits every command but `debu
 import contextlib
 import socket
 import struct
+import sys
 import threading
 import time
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "independent-check"))
 
 from clients import tacacs
 from clients.tacacs import HEADER
