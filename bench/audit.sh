@@ -17,6 +17,21 @@ search() {
     latchkey.audit.disk.SearchBenchmark "$dir/${*: -1}"
 }
 
+# What is left of a command without its JVM: a sign-in, and the search on an open connection.
+through_the_api() {
+  PYTHONPATH=bench python3 - "$dir/lab/lab.json" "$1" <<'END'
+import json, logins, sys, time
+lab = json.load(open(sys.argv[1]))
+api, began = logins.Api(lab, lab["regions"][0]["servers"][0]), time.monotonic()
+admin, path = api.sign_in(lab["admin_key"]), f"/v1/audit?limit=10000&{sys.argv[2]}"
+signed_in, pages = time.monotonic(), [api.post(path, None, admin)]
+while "next" in pages[-1]:
+    pages.append(api.post(f"{path}&after={pages[-1]['next']}", None, admin))
+took, found = time.monotonic() - signed_in, sum(len(it["records"]) for it in pages)
+print(f"API: {found} in {len(pages)} pages {took:.3f}, sign-in {signed_in - began:.3f}", end="; ")
+END
+}
+
 through_a_lab() {
   ./latchkey lab up --dir "$dir/lab" --servers 1 --wan-rtt 80ms >/dev/null
   trap './latchkey lab down --dir "$dir/lab" >/dev/null' EXIT
@@ -28,6 +43,7 @@ through_a_lab() {
   for filter in --user=nobody --user=engineer-350 --user=engineer-3500 --command=reload; do
     echo "$filter: records and seconds"
     for _ in 1 2 3; do
+      through_the_api "${filter#--}"
       { time ./latchkey audit --lab "$dir/lab" --json "$filter" | wc -l; } 2>&1 | paste -s
     done
   done
