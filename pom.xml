@@ -39,6 +39,8 @@
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xss4m</argLine>
     <errorprone.flags>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:MissingSummary:OFF</errorprone.flags>
     <forks>3</forks>
+    <!-- For the module tests. scripts/lanes.py raises it where there are CPUs enough. -->
+    <tests.forks>3</tests.forks>
     <!-- A test that is asked for by name is in only one of the modules. -->
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
   </properties>

@@ -12,7 +12,7 @@ import shutil
 import subprocess
 import sys
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from pathlib import Path
@@ -26,6 +26,8 @@ TOTALS = re.compile(r"Tests run: (\d+), Failures: (\d+), Errors: (\d+), Skipped:
 CRASHED_FORK = "SurefireBooterForkException"
 KNOWN_ISSUES = ROOT / "faults" / "known-issues.txt"
 FAILED_CHECK = re.compile(r"^FAULT ", re.M)
+MAVEN_ERROR = re.compile(r"^\[ERROR\] (?!Tests run: ).*$", re.M)
+LAST_LINES, LAST_COLUMNS = 20, 300
 ONE_CLASS = re.compile(r"^.*Tests run: .* -- in .*$", re.M)
 
 
@@ -33,57 +35,60 @@ ONE_CLASS = re.compile(r"^.*Tests run: .* -- in .*$", re.M)
 class Need:
     cpus: int
     seconds: int  # As measured. It only orders the jobs, and limits nothing.
+    untimed: bool = False  # It only computes, so it can make do with what the unit tests leave.
 
 
 UNMEASURED = Need(8, 120)
-ONE_SCRIPT = Need(4, 60)
+ONE_SCRIPT = Need(4, 40)
 NEEDS = {
-    "IndependentCheckIT": Need(24, 240),
-    "IndependentScenariosIT": Need(16, 230),
-    "DrillIT": Need(16, 320),
-    "UpgradeIT": Need(8, 315),
-    "unit": Need(8, 680),
+    "unit": Need(8, 900),
+    "IndependentCheckIT": Need(24, 245),
+    "DrillIT": Need(16, 315),
+    "IndependentScenariosIT": Need(16, 245),
+    "MaintenanceIT": Need(16, 200),
+    "ReleasesAgreeIT": Need(4, 555, untimed=True),
+    "UpgradeIT": Need(8, 260),
     "DrainIT": Need(8, 200),
-    "MaintenanceIT": Need(16, 210),
-    "OperatorCommandsIT": Need(8, 90),
-    "GrowIT": Need(8, 75),
-    "MovingIT": Need(8, 75),
-    "UserCommandsIT": Need(8, 75),
-    "RestoreIT": Need(8, 160),
-    "EveryKindIT": Need(4, 300),
-    "NoNativeLibrariesIT": Need(8, 70),
-    "HungDiskIT": Need(8, 60),
-    "CeilingIT": Need(4, 45),
-    "InteropIT": Need(8, 60),
-    "ConsoleIT": Need(8, 100),
+    "StandInIT": Need(8, 160),
+    "RestoreIT": Need(8, 135),
+    "EmergencyIT": Need(8, 125),
+    "ConsoleIT": Need(8, 125),
+    "OlderReleasesIT": Need(4, 240),
+    "UpstreamIT": Need(8, 120),
+    "DeployingIT": Need(8, 115),
+    "OperatorCommandsIT": Need(8, 115),
+    "UserCommandsIT": Need(8, 105),
+    "RightsAndReadsIT": Need(8, 100),
+    "SshIT": Need(8, 85),
+    "AuditIT": Need(8, 85),
+    "PlantedBugsIT": Need(4, 165, untimed=True),
+    "EveryKindIT": Need(4, 150),
+    "every_ending": Need(4, 145),
+    "lint": Need(4, 145, untimed=True),
+    "MovingIT": Need(8, 70),
+    "AnsibleIT": Need(4, 130),
+    "ServicesIT": Need(8, 65),
+    "LocalLockIT": Need(8, 65),
+    "ChangeWindowsIT": Need(8, 60),
+    "GrowIT": Need(8, 60),
     "IdentityIT": Need(8, 60),
-    "SshIT": Need(8, 90),
-    "TryAndUndoIT": Need(4, 80),
-    "AnsibleIT": Need(4, 140),
-    "PythonClientIT": Need(4, 60),
-    "UpstreamIT": Need(8, 90),
-    "PlatformsIT": Need(8, 60),
-    "RightsAndReadsIT": Need(8, 65),
-    "AuditIT": Need(8, 55),
-    "EmergencyIT": Need(8, 150),
-    "ServicesIT": Need(8, 90),
-    "LocalLockIT": Need(8, 70),
-    "ChangeWindowsIT": Need(8, 80),
-    "PowerLossIT": Need(8, 55),
-    "StandInIT": Need(8, 180),
-    "ExportIT": Need(8, 45),
-    "LabCommandIT": Need(8, 45),
-    "DemoIT": Need(8, 40),
-    "LateRequestsIT": Need(8, 35),
+    "InteropIT": Need(8, 55),
+    "ExportIT": Need(8, 55),
+    "PowerLossIT": Need(8, 45),
+    "LateRequestsIT": Need(8, 45),
+    "PythonClientIT": Need(4, 85),
+    "PlatformsIT": Need(8, 40),
+    "denial-busy-machine-starves-a-servers-view": Need(8, 40),
+    "TryAndUndoIT": Need(4, 75),
+    "LabCommandIT": Need(8, 35),
+    "DemoIT": Need(8, 35),
     "OperationsIT": Need(8, 35),
-    "ApiIT": Need(8, 25),
-    "DeployingIT": Need(8, 110),
-    "WarmUpIT": Need(8, 25),
-    "ReleasesAgreeIT": Need(4, 700),
-    "OlderReleasesIT": Need(4, 300),
-    "PlantedBugsIT": Need(4, 50),
-    "every_ending": Need(4, 240),
-    "lint": Need(4, 55),
+    "NoNativeLibrariesIT": Need(8, 30),
+    "ApiIT": Need(8, 30),
+    "StarvedServerIT": Need(8, 25),
+    "HungDiskIT": Need(8, 20),
+    "CeilingIT": Need(4, 35),
+    "WarmUpIT": Need(8, 15),
 }
 
 
@@ -114,6 +119,19 @@ class Job:
         failed = exit_code or failures or errors or CRASHED_FORK in output
         return not failed and (tests > 0 or not self.has_tests)
 
+    def last_words(self, output: str) -> list[str]:
+        """Maven lists the tests that failed before its own complaints."""
+        return MAVEN_ERROR.findall(output)[:LAST_LINES] or output.splitlines()[-LAST_LINES:]
+
+
+@dataclass(frozen=True)
+class UnitTests(Job):
+    """The module tests takes most of the time, and each of its JVMs uses about one CPU."""
+
+    def command(self, options: Sequence[str]) -> list[str]:
+        has_room = len(os.sched_getaffinity(0)) >= self.need.cpus
+        return super().command([*["-Dtests.forks=5"] * has_room, *options])
+
 
 @dataclass(frozen=True)
 class Script(Job):
@@ -128,6 +146,9 @@ class Script(Job):
 
     def totals(self, exit_code: int, output: str) -> list[int]:
         return [1, int(exit_code != 0), 0, 0]
+
+    def last_words(self, output: str) -> list[str]:
+        return output.splitlines()[-LAST_LINES:]
 
 
 @dataclass(frozen=True)
@@ -169,7 +190,7 @@ def all_jobs() -> dict[str, Job]:
     classes = cluster_tests()
     jobs = [
         Job("lint", ["-Plint", "spotless:check", "test-compile"], has_tests=False),
-        Job("unit", [*built, "surefire:test", "-Dmaven.test.failure.ignore"]),
+        UnitTests("unit", [*built, "surefire:test", "-Dmaven.test.failure.ignore"]),
         *(Job(name, [*failsafe, f"-Dit.test={name}", f"-Dlane={name}"]) for name in classes),
         Script("every_ending", []),
         Script("denial-busy-machine-starves-a-servers-view", []),
@@ -207,7 +228,8 @@ def run(job: Job, cpus: Sequence[int], options: Sequence[str]) -> Result:
         environment.setdefault("LATCHKEY_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1")
     began, before = time.monotonic(), ticks(cpus)
     with job.log.open("w") as log:
-        command = ["taskset", "--cpu-list", cpu_list, *job.command(options)]
+        nice = ["nice", "--adjustment=10"] * job.need.untimed
+        command = ["taskset", "--cpu-list", cpu_list, *nice, *job.command(options)]
         print(*command, file=log, flush=True)
         exit_code = subprocess.call(
             command, cwd=ROOT, env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log
@@ -237,23 +259,32 @@ def build(cpus: Sequence[int], options: Sequence[str]) -> Result:
     return result
 
 
+def room_for(job: Job, cpus: Sequence[int], lanes: Mapping[str, Sequence[int]]) -> list[int]:
+    """While the unit tests have a whole lane, an untimed job waits for a part of that."""
+    if job.need.untimed and len(lanes.get("unit", ())) == NEEDS["unit"].cpus:
+        cpus, lanes = lanes["unit"], {name: it for name, it in lanes.items() if name != "unit"}
+    return [cpu for cpu in cpus if not any(cpu in lane for lane in lanes.values())]
+
+
 def run_in_lanes(jobs: Iterable[Job], cpus: Sequence[int], options: Sequence[str]) -> list[Result]:
     """The biggest job that fits starts first. One that needs more CPUs than exist gets them all."""
     waiting = sorted(jobs, key=lambda job: -job.need.cpus * job.need.seconds)
-    running: dict[Future[Result], list[int]] = {}
+    running: set[Future[Result]] = set()
+    lanes: dict[str, list[int]] = {}
     results = []
-    with ThreadPoolExecutor(len(cpus)) as pool:
+    with ThreadPoolExecutor(len(waiting) or 1) as pool:
         while waiting or running:
             for job in list(waiting):
-                free = [cpu for cpu in cpus if not any(cpu in lane for lane in running.values())]
-                width = min(job.need.cpus, len(cpus))
+                free, width = room_for(job, cpus, lanes), min(job.need.cpus, len(cpus))
                 if width <= len(free):
                     waiting.remove(job)
                     print(f"[INFO] Running {job.name}", flush=True)
-                    running[pool.submit(run, job, free[:width], options)] = free[:width]
-            for ended in wait(running, return_when=FIRST_COMPLETED).done:
-                del running[ended]
-                results.append(tell(ended.result()))
+                    lanes[job.name] = free[:width]
+                    running.add(pool.submit(run, job, free[:width], options))
+            ended, running = wait(running, return_when=FIRST_COMPLETED)
+            for result in (it.result() for it in ended):
+                del lanes[result.job.name]
+                results.append(tell(result))
     return results
 
 
@@ -273,7 +304,7 @@ def tell(result: Result) -> Result:
 
 
 def close(results: Sequence[Result], seconds: float) -> bool:
-    """Ends as one run of Maven would, with the sums over all jobs."""
+    """Ends as one run of Maven would, with the sums over all jobs. Then it says why each failed."""
     passed = all(result.passed for result in results)
     sums = map(sum, zip(*(result.totals for result in results if result.job.has_tests), [0] * 4))
     level = "[INFO]" if passed else "[ERROR]"
@@ -284,6 +315,10 @@ def close(results: Sequence[Result], seconds: float) -> bool:
     print(level, "Tests run: {}, Failures: {}, Errors: {}, Skipped: {}".format(*sums))
     print("[INFO]", rule, f"[INFO] BUILD {'SUCCESS' if passed else 'FAILURE'}", rule, sep="\n")
     print("[INFO] Total time:  {:02}:{:02} min".format(*divmod(round(seconds), 60)), rule, sep="\n")
+    for result in (result for result in results if not result.passed):
+        print(f"[ERROR] {result.job.name} FAILED in {result.figures}, with these words:")
+        for line in result.job.last_words(result.output):
+            print("  |", line[:LAST_COLUMNS])
     return passed
 
 

@@ -11,6 +11,10 @@
   <artifactId>latchkey-tests</artifactId>
   <description>The simulation, the tests of formats, and the tests that run a cluster</description>
 
+  <properties>
+    <forks>${tests.forks}</forks>
+  </properties>
+
   <dependencies>
     <!-- First, since it replaces one class of JRaft's and so must precede that on the class path. -->
     <dependency>
