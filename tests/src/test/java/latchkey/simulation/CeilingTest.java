@@ -20,6 +20,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import latchkey.model.Standing;
+import latchkey.simulation.machine.Machine;
 import latchkey.simulation.world.Node;
 import latchkey.simulation.world.World;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,24 @@ class CeilingTest {
     world.runUntil(() -> west.server().status().standing().serves());
     assertThat(revoked.run("show version")).isEqualTo(REVOKED);
     assertThat(kept.run("show version")).isEqualTo(PERMITTED);
+  }
+
+  @InWorlds
+  void aServerThatIsSlowToBuildReopensWithAllThatItMissed(long seed) {
+    var world = World.threeRegions(seed, Map.of("staleness_ceiling", "20s"));
+    var west = world.region(WEST);
+    var signIn = west.signIn(BACKUP);
+    world.cutOff(WEST);
+    world.runFor(ofSeconds(25));
+    assertThat(world.region(EAST).revoke(signIn.signIn().subject())).isEqualTo(SAVED);
+    long savedIndex = world.region(EAST).server().view().index();
+    west.server().machine().setSlowBuilds(Machine.HUNG);
+
+    world.heal();
+    world.runUntil(() -> west.server().status().standing().serves());
+
+    assertThat(west.server().enforcedIndex()).isGreaterThanOrEqualTo(savedIndex);
+    assertThat(west.tryMint(signIn, ROUTER).isYes()).isFalse();
   }
 
   @InWorlds

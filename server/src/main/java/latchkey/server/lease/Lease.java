@@ -63,11 +63,14 @@ public final class Lease {
 
   /**
    * Lets the coming renewal rest on these losses. They are due when the lease that this server
-   * holds without them ends. Call it on the loop.
+   * holds without them ends, or at once if it is past the ceiling and so serves nobody. Call it on
+   * the loop.
    */
   public void restOn(Losses losses, Renewal renewal, View view) {
     Terms held = terms;
-    if (held == null || suspensions.anySince(held.sentAtMs())) {
+    if (held == null
+        || suspensions.anySince(held.sentAtMs())
+        || loop.monotonicMs() - held.confirmedAtMs() >= ceilingMs) {
       unbuilt = unbuilt.with(losses, loop.monotonicMs(), view).dueBy(loop.monotonicMs());
     } else {
       // One of them may have settled a local lock that this server never heard of.
