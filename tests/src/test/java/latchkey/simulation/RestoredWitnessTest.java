@@ -107,6 +107,21 @@ class RestoredWitnessTest {
     assertThat(shell.run(COMMAND)).isNotEqualTo(PERMITTED);
   }
 
+  /** A server has the marks that the witness lacks, and has no way to hand them back. */
+  @KnownIssue
+  @Test
+  void aGoodShellGoesOnWhereAServerKnowsBetter() {
+    logInAndBackUp(1);
+    Shell good = world.server(WEST, 1).logIn(Population.DEPLOY, ROUTER);
+    stores.forEach(Member::backUp);
+    revokeAndCut();
+
+    restore();
+    world.runFor(ofSeconds(30));
+
+    assertThat(world.server(WEST, 1).run(good, COMMAND)).isEqualTo(PERMITTED);
+  }
+
   private void loseEveryTraceOfAMark(long seed) {
     logInAndBackUp(seed);
     revokeAndCut();
