@@ -206,8 +206,16 @@ record Judge(
             : Stream.of(Subject.principal(principal), Population.keyOf(principal).subject());
     Set<Region> concerned = homesOf(mint, views(refusal).to());
     requests.forEach(it -> concerned.add(it.server().region()));
+    if (refusal == mint.attempt() && isAtADrainedRegion(refusal)) {
+      concerned.addAll(Region.ALL); // Its host stands in, or the third region for that host.
+    }
     return subjects.anyMatch(
         it -> revocations.mayLock(it, index, refusal.endedMs(), mayBind(refusal, concerned)));
+  }
+
+  private boolean isAtADrainedRegion(Attempt<?> request) {
+    Region region = request.server().region();
+    return !homes().of(region.label(), views(request)).equals(Set.of(region));
   }
 
   /** The regions that may have kept the token, or anything of a box that has had its record. */

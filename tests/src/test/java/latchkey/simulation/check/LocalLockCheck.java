@@ -132,9 +132,18 @@ final class LocalLockCheck {
 
   private boolean takesABoxOf(Device record, Move move, Region giver) {
     return move.boxes.stream()
-        .filter(box -> move.before.get(box).region().equals(giver.label()))
+        .filter(box -> wasIn(giver, box, move))
         .filter(box -> box.records().stream().anyMatch(it -> it.region().equals(record.region())))
         .anyMatch(box -> box.mayHaveShellsOf(record.name(), world.scheduler().nowMs()));
+  }
+
+  /** A box whose own record was removed belongs to the network around it, until it is carved out. */
+  private boolean wasIn(Region region, Box box, Move move) {
+    Device own = move.before.get(box);
+    boolean wasRemoved = move.kind == Move.Kind.CARVE_OUT && own.prefix().isHost();
+    return box.records().stream()
+        .filter(it -> it.equals(own) || (wasRemoved && !it.prefix().isHost()))
+        .anyMatch(it -> it.region().equals(region.label()));
   }
 
   private Stream<Move> movesAfter(LockHere lock) {
