@@ -137,7 +137,9 @@ final class LocalLockCheck {
         .anyMatch(box -> box.mayHaveShellsOf(record.name(), world.scheduler().nowMs()));
   }
 
-  /** A box whose own record was removed belongs to the network around it, until it is carved out. */
+  /**
+   * A box whose own record was removed belongs to the network around it, until it is carved out.
+   */
   private boolean wasIn(Region region, Box box, Move move) {
     Device own = move.before.get(box);
     boolean wasRemoved = move.kind == Move.Kind.CARVE_OUT && own.prefix().isHost();

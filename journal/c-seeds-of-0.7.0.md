@@ -1,0 +1,32 @@
+# Seeds of 0.7.0
+
+The release needs 5,000 fresh seeds each of the plain simulation, `--moving` and `--draining`. They ran in blocks of 250, from 840100001, 840200001 and 840300001, each block on the newest code.
+
+## What failed
+
+A model replayed each failing seed, and printed what the witness told its servers, or the requests on the failing line.
+
+| Seed | What happened | Outcome |
+|---|---|---|
+| 840300501, `--draining` | A server past the ceiling heard of the heal, and served before the changes that it had missed were due | [Fixed](#a-lease-that-served-nobody-still-put-changes-off) |
+| 840200431, 840200696, 840201186, `--moving` | All three disks of a witness were restored in a cut, and its region denied until the heal | [Known issue 63](#a-restored-witness-denies-until-the-heal), with no excuse in the checker |
+| 840201115, `--moving` | An IOS device swapped addresses with another, moved again, and its shard lost power. A good shell was then `barred` | Known issue 35, whose row now names the old address and a loss of power. No excuse was added |
+| 840200105, `--moving` | A local lock on a device followed it to its home. The checker did not know that a box whose record is removed falls under its network, in another region | The checker was wrong, and is corrected |
+| 840300761, `--draining` | A drained region's host was cut off, so the third region stood in, and its local lock on the user refused a mint. The checker looked only at the server's region and the device's | The same |
+
+In both corrections an admin's lock named the very user or device that was refused, and neither touches a permit.
+
+## A lease that served nobody still put changes off
+
+A server may renew its lease on the [losses](a-lease-does-not-wait-for-the-view.md) of changes that it has yet to build. They are due when its last lease without them ends. A server past the ceiling still holds a cut's lease of 6 s, though it refuses everything.
+So at the heal it went from refusing everybody to serving for up to 6 s without changes that could be hours old. Marks on shells were enforced meanwhile, but a revoked sign-in or a removed grant was not, until the view was built.
+
+That was within P6's 10 s after a heal, which is why only P9's check saw it: this server had also restarted with damaged snapshots, beside a wiped witness.
+The losses are now due at once for such a server. It costs nothing, since the only requests that now wait were refused a moment before. `CeilingTest` fails without the fix.
+
+## A restored witness denies until the heal
+
+Our first guess was a lost page, since the servers had every mark that the witness lacked. But a server keeps no deltas, only its view, and a witness takes marks only from the directory or another witness. It sees from a poll that it lacks marks, and gives no leases, which is what P9 wants.
+To serve on, it would have to take an image from a server, and nothing could check that image against its history. That is a new protocol for a fault that the promises assume away and the runbook forbids, so we did not build it.
+
+These runs also showed each server polling every 3 ms for as long as the witness withheld leases, as it does for some seconds after any loss of power in a cut.
