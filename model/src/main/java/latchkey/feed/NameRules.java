@@ -99,6 +99,29 @@ public final class NameRules {
   }
 
   /**
+   * Whether a mint should offer the token's {@linkplain #isItsOwn own name}. A region that was
+   * called lost may let a login onto a port unseen, and under any other name the revocation of that
+   * login would have to end a good shell too.
+   */
+  public boolean needsItsOwnName(Minted token) {
+    return hasTwoHomes(token.device()) && mayHaveItsOwnName(token);
+  }
+
+  /** Whether no other token works under this name, so that no other token's mark bears on it. */
+  public static boolean isItsOwn(LoginName name, Minted token) {
+    return name.isOfASignIn() && name.equals(LoginName.ofToken(token.signIn(), token.serial()));
+  }
+
+  private boolean mayHaveItsOwnName(Minted token) {
+    Device device = view.estate().devices().get(token.device());
+    return Feature.PORTS_BY_TOKEN.isOnAt(view.level())
+        && device != null
+        && device.platform().lineKind() == LineKind.OWN_PORT
+        && !token.signIn().isForAnEmergency()
+        && !ServiceRules.isAPasswords(token.signIn(), view.estate());
+  }
+
+  /**
    * The last tagged name is one even beside the plain name, as after a close or an upstream. So are
    * its spares.
    */
@@ -260,8 +283,12 @@ public final class NameRules {
       return true;
     }
     if (LoginName.isSignInTag(line.number())) {
+      long retiredAt = signInNameRetiredAt(token);
+      if (retiredAt > redeemedAt && isItsOwn(line.loginName(), token)) {
+        return everyNameRetiredAt(token.device()) > redeemedAt;
+      }
       // Unlike a sign-in's, a password's name is the same under two records of one box.
-      return signInNameRetiredAt(token) > redeemedAt
+      return retiredAt > redeemedAt
           || (ServiceRules.isAPasswords(token.signIn(), view.estate())
               && retirements.ofDevice(token.device()).retaggedAt() > redeemedAt);
     }
@@ -406,6 +433,9 @@ public final class NameRules {
   }
 
   private boolean isCurrent(LoginName name, Minted token) {
+    if (splitAt(token.device()) != 0 && isItsOwn(name, token)) {
+      return mayHaveItsOwnName(token);
+    }
     return name.isOfASignIn()
         ? token.namesItsSignIn()
             && name.equals(
@@ -423,10 +453,11 @@ public final class NameRules {
   }
 
   private long signInNameRetiredAt(Minted token) {
-    return newest(
-        marks.newestOnTokensBeside(token),
-        retirements.ofDevice(token.device()).sweptAt(),
-        retirements.era().retiredAt());
+    return Math.max(marks.newestOnTokensBeside(token), everyNameRetiredAt(token.device()));
+  }
+
+  private long everyNameRetiredAt(String device) {
+    return Math.max(retirements.ofDevice(device).sweptAt(), retirements.era().retiredAt());
   }
 
   /** The index of the newest change that retired the plain name, closed or not; or 0. */

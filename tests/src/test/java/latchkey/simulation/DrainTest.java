@@ -22,12 +22,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import latchkey.simulation.world.History;
+import latchkey.simulation.world.Outcome;
 import latchkey.model.estate.Device;
 import latchkey.model.estate.Edit;
 import latchkey.model.layout.Drain;
 import latchkey.model.marks.Subject;
 import latchkey.model.platforms.Platform;
+import latchkey.server.signin.SignIns.SignedIn;
+import latchkey.tacacs.Caller;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Close;
 import latchkey.simulation.world.Drainage;
@@ -195,7 +200,7 @@ class DrainTest {
     callLostInACut();
     assertThat(east.revoke(thief.signIn().subject())).isEqualTo(SAVED);
     world.runFor(ofSeconds(1));
-    Shell good = east.open(east.connect(east.signIn(BACKUP), ROUTER, "tty0"));
+    Shell good = east.open(underTheStandingName(east.signIn(BACKUP), "tty0"));
     assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
     good.close();
 
@@ -254,7 +259,7 @@ class DrainTest {
 
     assertThat(plain.run(COMMAND)).isEqualTo(PERMITTED);
 
-    Shell onAPort = east.logIn(DEPLOY, ROUTER);
+    Shell onAPort = east.open(underTheStandingName(east.signIn(DEPLOY), "tty0"));
     assertThat(east.revoke(east.logIn(DEPLOY, SWITCH))).isEqualTo(SAVED);
     world.runFor(ofSeconds(2));
     assertThat(onAPort.run(COMMAND)).isEqualTo(PERMITTED);
@@ -287,7 +292,7 @@ class DrainTest {
     world.runFor(ofSeconds(10));
     assertThat(Close.now(east, Subject.principal(BACKUP))).isEqualTo(SAVED);
     world.runFor(ofSeconds(2));
-    Shell shell = east.connect(east.signIn(BACKUP), ROUTER, "tty0");
+    Shell shell = underTheStandingName(east.signIn(BACKUP), "tty0");
 
     admin.move(WEST, WEST);
 
@@ -305,8 +310,8 @@ class DrainTest {
     var spared = new ArrayList<Shell>();
 
     for (String round : List.of("tty1", "tty2")) {
-      Shell revoked = east.open(east.connect(signedIn, ROUTER, round + "0"));
-      spared.add(east.open(east.connect(signedIn, ROUTER, round + "1")));
+      Shell revoked = east.open(underTheStandingName(signedIn, round + "0"));
+      spared.add(east.open(underTheStandingName(signedIn, round + "1")));
       assertThat(east.revoke(revoked)).isEqualTo(SAVED);
       world.runFor(ofSeconds(2));
 
@@ -321,14 +326,61 @@ class DrainTest {
     assertThat(spared).map(it -> west.run(it, COMMAND)).containsOnly(PERMITTED);
   }
 
+  /** Each mark comes after one good login, and between the mint and the login of another. */
+  @InWorlds
+  void noOtherCredentialsMarkEndsAShellUnderTheNameThatCameWithItsToken(long seed) {
+    begin(World.threeRegions(seed));
+    var signedIn = west.signIn(BACKUP);
+    var other = west.signIn(BACKUP);
+    callLostInACut();
+    Shell beside = east.logIn(signedIn, ROUTER);
+    var good = new ArrayList<>(List.of(east.open(east.connect(signedIn, ROUTER, "tty1"))));
+    Shell unseen = west.open(west.connect(signedIn, ROUTER, "tty2"));
+    List<Supplier<Outcome>> marks =
+        List.of(
+            () -> east.revoke(unseen),
+            () -> east.revoke(other.signIn().subject()),
+            () -> east.revoke(beside));
+
+    for (Supplier<Outcome> mark : marks) {
+      Shell minted = east.connect(signedIn, ROUTER, "tty" + (good.size() + 1) + "0");
+      assertThat(mark.get()).isEqualTo(SAVED);
+      world.runFor(ofSeconds(2));
+      good.add(east.open(minted));
+      assertThat(good).map(it -> east.run(it, COMMAND)).containsOnly(PERMITTED);
+    }
+    assertThat(east.run(beside, COMMAND)).isEqualTo(REVOKED);
+    assertThat(east.run(unseen, COMMAND)).isEqualTo(NO_LOGIN);
+
+    world.heal();
+    world.runFor(ofSeconds(10));
+    admin.move(WEST, WEST);
+    assertThat(good).map(it -> west.run(it, COMMAND)).containsOnly(PERMITTED);
+    assertThat(west.revoke(signedIn.signIn().subject())).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    assertThat(good).map(it -> west.run(it, COMMAND)).containsOnly(REVOKED);
+  }
+
+  @InWorlds
+  void noOtherTokenOfItsSignInWorksUnderThatName(long seed) {
+    begin(World.threeRegions(seed));
+    var signedIn = west.signIn(BACKUP);
+    callLostInACut();
+    String name = east.logIn(signedIn, ROUTER).name();
+
+    assertThat(List.of(west, east))
+        .map(side -> side.redeem(side.connectAs(name, signedIn, ROUTER)))
+        .containsOnly(BARRED);
+  }
+
   /** A later mark on a token that is known to be elsewhere must not hide the first. */
   @InWorlds
   void aShellThatTookItsPortInALostRegionIsDeniedUnderTheHostsLogin(long seed) {
     begin(World.threeRegions(seed));
     var thief = west.signIn(BACKUP);
     callLostInACut();
-    Shell elsewhere = east.open(east.connect(east.signIn(BACKUP), ROUTER, "tty2"));
-    east.open(east.connect(east.signIn(BACKUP), ROUTER, "tty1")).close();
+    Shell elsewhere = east.open(underTheStandingName(east.signIn(BACKUP), "tty2"));
+    east.open(underTheStandingName(east.signIn(BACKUP), "tty1")).close();
     Shell unseen = west.open(west.connect(thief, ROUTER, "tty1"));
 
     assertThat(east.revoke(unseen)).isEqualTo(SAVED);
@@ -444,6 +496,13 @@ class DrainTest {
     admin = new Maintenance(world);
     west = world.region(WEST);
     east = world.region(EAST);
+  }
+
+  /** On the router by way of the east, as a program does that ignores the token's own name. */
+  private Shell underTheStandingName(SignedIn signedIn, String port) {
+    History.Mint mint = world.history().mint(east.server(), signedIn, ROUTER);
+    var caller = new Caller(mint.attempt().awaitYes().standingUser(), port, Client.JUMP_HOST);
+    return world.history().shell(east.server(), mint, world.history().box(ROUTER), caller);
   }
 
   private boolean isInAStep() {

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public record Offers(EntryTable table, View view) {
   /** Counts the name as given, to a token that lasts this long. */
   public LoginName nameFor(Minted token, Device device, long nowMs, long lifetimeMs) {
+    if (view.names().needsItsOwnName(token)) {
+      return LoginName.ofToken(token.signIn(), token.serial());
+    }
     LoginName name =
         choose(token, device, nowMs, given -> table.put(given, EntryTable.Shelf.NEEDED));
     if (hasSpares(name, device)) {
@@ -26,7 +29,7 @@ public record Offers(EntryTable table, View view) {
     return name;
   }
 
-  /** The name that the next mint would give. It needs a new token, so it does not count yet. */
+  /** A name that the next token will work under. It needs that token, so it does not count yet. */
   public LoginName nameToAdvise(Minted token, Device device, long nowMs) {
     return choose(token, device, nowMs, _ -> {});
   }

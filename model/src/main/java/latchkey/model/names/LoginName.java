@@ -54,6 +54,12 @@ public record LoginName(String principal, long number) {
     return new LoginName(signIn.principal(), Tags.ofSignIn(Digest.of(hashed).high()));
   }
 
+  /** The name under which no other token works. Its tag looks like a sign-in's. */
+  public static LoginName ofToken(SignIn signIn, long serial) {
+    String hashed = "token " + signIn.serial() + " " + serial;
+    return new LoginName(signIn.principal(), Tags.ofSignIn(Digest.of(hashed).high()));
+  }
+
   /** The name of a service's password, on every device that no mark has reached. */
   public static LoginName ofPassword(String service, long serial) {
     return new LoginName(service, Tags.ofSignIn(Digest.of("password " + serial).high()));

@@ -1,5 +1,6 @@
 package latchkey.server.lease;
 
+import latchkey.feed.NameRules;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static latchkey.model.LeaseTimes.LEASE_MS;
 
@@ -189,7 +190,7 @@ public final class Foresight {
     boolean sharesItsFate = device.platform().lineKind() == LineKind.SHARED && !name.isOfASignIn();
     if (known.outlook().marks().newestOnEveryLogin("", device.name()) > known.view().index()
         || (sharesItsFate && retiresTheStandingName(name, device))
-        || (name.isOfASignIn() && retiresTheNameOf(token, known))) {
+        || (name.isOfASignIn() && retiresTheNameOf(token, known) && !NameRules.isItsOwn(name, token))) {
       throw new Refused(
           Refusal.NO_STORE, "The device's region is catching up with a revocation. Try again.");
     }

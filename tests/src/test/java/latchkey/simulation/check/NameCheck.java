@@ -66,6 +66,11 @@ final class NameCheck {
     boolean hasThePlainName = !retirements.mayLackThePlainName(principal, device, views);
     if (mint.isStoodIn() && !box.isJunos()) {
       checkSignInName(mint, views);
+    } else if (names.gaveTheTokensOwnName(mint)) {
+      tally.check(
+          A_SIGN_IN_NAME_HAS_ONE_OWNER,
+          owners.put(mint.attempt().value().user(), new Owner(mint)) == null,
+          inWords(mint));
     } else if (!names.mayShareLines(device, views)
         || (hasThePlainName
             && (box.isLinux() || names.isAlways(device, views, it -> !Names.sharesLines(it))))) {

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import latchkey.model.estate.Device;
+import latchkey.model.names.LoginName;
 import latchkey.model.platforms.LineKind;
 import latchkey.model.platforms.Platform;
 import latchkey.server.login.Mints.MintedToken;
@@ -66,6 +67,16 @@ final class Names {
                     || it.equals(Platform.LINUX)
                     || (it.equals(Platform.NXOS)
                         && overTheLimit.computeIfAbsent(mint, this::mayBeOverTheLimit)));
+  }
+
+  /** A mint gives such a name on a port of its own, once the device's region has been lost. */
+  boolean gaveTheTokensOwnName(History.Mint mint) {
+    String device = mint.device().name();
+    Span views = judge.views(mint.attempt());
+    return !mint.isStoodIn()
+        && LoginName.parse(mint.attempt().value().user()).isOfASignIn()
+        && isAlways(device, views, it -> it.lineKind() == LineKind.OWN_PORT)
+        && judge.losesItsHome(device, new Span(0, views.to()));
   }
 
   boolean isSurelyASignInName(Login login) {
@@ -226,7 +237,7 @@ final class Names {
   /** Whether the login's name may have been retired between these views. */
   boolean mayBeRetired(Login login, Span span) {
     String device = login.mint().device().name();
-    if (login.box().isJunos()) {
+    if (login.box().isJunos() || (login.hasTheOfferedName() && gaveTheTokensOwnName(login.mint()))) {
       return false;
     }
     if (login.hasThePlainName()) {
