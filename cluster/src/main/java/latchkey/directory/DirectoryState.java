@@ -17,6 +17,7 @@ import latchkey.consensus.floor.FloorOverride;
 import latchkey.feed.Delta;
 import latchkey.feed.Eras;
 import latchkey.feed.Mirror;
+import latchkey.feed.ServiceRules;
 import latchkey.feed.View;
 import latchkey.model.Decision;
 import latchkey.model.Digest;
@@ -163,12 +164,14 @@ final class DirectoryState implements StateMachine<DirectoryCommand> {
               basis, lastSeenAtOrBelow(basis), nowMs, new long[] {view().index()}));
     }
     lastRestore.enterEra(era, basis, view(), unsure, FloorOverride.secondInEra(chosen, nowMs));
-    mirror.jumpTo(
+    View next =
         view()
             .renumbered(
                 Math.max(view().index() + 1, lastRestore.firstIndexOf(era)),
                 basis,
-                LastRestore.both(unsure, changes.printsAfter(basis))));
+                LastRestore.both(unsure, changes.printsAfter(basis)));
+    // A restored view has no index yet, and its restore has seen to the passwords.
+    mirror.jumpTo(view().index() > 0 ? ServiceRules.withPasswordsHeld(next) : next);
     bulks.clear();
     codes.spendAll(nowMs);
   }

@@ -46,23 +46,30 @@ public final class ServiceRules {
    * other lock, these leave the password as it was once they are lifted. Gives those passwords.
    */
   public static List<Subject> holdPasswords(Mirror mirror) {
-    View view = mirror.view();
-    List<Subject> passwords =
-        view.estate()
-            .accounts()
-            .values()
-            .filter(Account::isAService)
-            .flatMap(
-                it ->
-                    it.keys().stream().map(key -> Subject.key(it.principal().name(), key.serial())))
-            .filter(it -> !view.marks().isRevokedForGood(it) && view.marks().lockOn(it) == 0)
-            .sorted(Comparator.comparing(Subject::id))
-            .toList();
+    List<Subject> passwords = workingPasswords(mirror.view());
     if (!passwords.isEmpty()) {
-      mirror.jumpTo(
-          view.withOnly(passwords.stream().map(it -> new Mark(Mark.Kind.LOCK, it, 0)).toList()));
+      mirror.jumpTo(withPasswordsHeld(mirror.view()));
     }
     return passwords;
+  }
+
+  /** The same for an override, which has heard no region when it takes effect. */
+  public static View withPasswordsHeld(View view) {
+    List<Mark> locks =
+        workingPasswords(view).stream().map(it -> new Mark(Mark.Kind.LOCK, it, 0)).toList();
+    return locks.isEmpty() ? view : view.withOnly(locks);
+  }
+
+  private static List<Subject> workingPasswords(View view) {
+    return view.estate()
+        .accounts()
+        .values()
+        .filter(Account::isAService)
+        .flatMap(
+            it -> it.keys().stream().map(key -> Subject.key(it.principal().name(), key.serial())))
+        .filter(it -> !view.marks().isRevokedForGood(it) && view.marks().lockOn(it) == 0)
+        .sorted(Comparator.comparing(Subject::id))
+        .toList();
   }
 
   /** These marks, and a revocation of each password that one of them may hit. */

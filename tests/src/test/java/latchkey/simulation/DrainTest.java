@@ -24,25 +24,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import latchkey.simulation.world.History;
-import latchkey.simulation.world.Outcome;
 import latchkey.model.estate.Device;
 import latchkey.model.estate.Edit;
 import latchkey.model.layout.Drain;
 import latchkey.model.marks.Subject;
 import latchkey.model.platforms.Platform;
 import latchkey.server.signin.SignIns.SignedIn;
-import latchkey.tacacs.Caller;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Close;
 import latchkey.simulation.world.Drainage;
+import latchkey.simulation.world.History;
 import latchkey.simulation.world.Listing;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Node;
+import latchkey.simulation.world.Outcome;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Region;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
+import latchkey.tacacs.Caller;
 
 /** A region's devices get a home in another, and come back. */
 class DrainTest {

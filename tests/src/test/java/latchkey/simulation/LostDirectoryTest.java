@@ -995,7 +995,7 @@ class LostDirectoryTest {
     rebuildBesideACut(world, CENTRAL, WEST);
   }
 
-  private static void rebuildBesideACut(World world, Region lost, Region cut) {
+  static void rebuildBesideACut(World world, Region lost, Region cut) {
     world.nodes(lost).forEach(Node::kill);
     world.servers(lost).forEach(server -> server.snapshots().files.clear());
     world.network().loseWhatWaits();

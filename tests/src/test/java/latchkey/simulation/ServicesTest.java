@@ -18,6 +18,7 @@ import static latchkey.simulation.world.Poller.HOME;
 import static latchkey.simulation.world.Population.BACKUP;
 import static latchkey.simulation.world.Population.ROUTER;
 import static latchkey.simulation.world.Population.SWITCH;
+import static latchkey.simulation.world.Region.CENTRAL;
 import static latchkey.simulation.world.Region.EAST;
 import static latchkey.simulation.world.Region.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -228,6 +229,42 @@ class ServicesTest {
 
     for (Password it : List.of(first, second)) {
       assertThat(logIn(it, ROUTER)).isEqualTo(LOCKED);
+      Subject key = it.secret().subject();
+      assertThat(west.unlock(key, server.view().marks().lockOn(key))).isEqualTo(SAVED);
+    }
+    world.runFor(ofSeconds(2));
+    assertThat(logIn(first, SWITCH)).isEqualTo(onTheDevice ? BARRED : REVOKED);
+    assertThat(poller.run(server, old).await().isYes()).isFalse();
+    assertThat(logIn(second, ROUTER)).isEqualTo(ACCEPTED);
+  }
+
+  /** The west has neither the mark nor its audit record, and the east is cut off with both. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesAnOverride(boolean onTheDevice) {
+    give(first, second);
+    Visit old = open(first);
+    var backup = new Recovery(server).backUp();
+    world.cutOff(WEST);
+    Client east = world.region(EAST);
+    world.runFor(ofSeconds(10));
+    assertThat(east.revoke(onTheDevice ? Subject.device(SWITCH.name()) : first.secret().subject()))
+        .isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+    world.directory().forEach(Member::kill);
+    world.directory().subList(1, 3).forEach(Member::wipe);
+    LostDirectoryTest.rebuildBesideACut(world, CENTRAL, EAST);
+    world.directory().subList(0, 2).forEach(Member::startWithOverride);
+    LostDirectoryTest.awaitNewEra(world, backup, EAST.others());
+    world.runFor(ofSeconds(10));
+
+    assertThat(List.of(first, second)).map(it -> logIn(it, SWITCH)).containsOnly(LOCKED);
+    assertThat(poller.run(server, old).await().isYes()).isFalse();
+
+    world.heal();
+    world.directory().getLast().start();
+    world.runFor(ofSeconds(20));
+    for (Password it : List.of(first, second)) {
       Subject key = it.secret().subject();
       assertThat(west.unlock(key, server.view().marks().lockOn(key))).isEqualTo(SAVED);
     }

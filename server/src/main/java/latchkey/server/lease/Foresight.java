@@ -1,6 +1,5 @@
 package latchkey.server.lease;
 
-import latchkey.feed.NameRules;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static latchkey.model.LeaseTimes.LEASE_MS;
 
@@ -10,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import latchkey.feed.Knowledge;
+import latchkey.feed.NameRules;
 import latchkey.feed.Outlook;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -190,7 +190,9 @@ public final class Foresight {
     boolean sharesItsFate = device.platform().lineKind() == LineKind.SHARED && !name.isOfASignIn();
     if (known.outlook().marks().newestOnEveryLogin("", device.name()) > known.view().index()
         || (sharesItsFate && retiresTheStandingName(name, device))
-        || (name.isOfASignIn() && retiresTheNameOf(token, known) && !NameRules.isItsOwn(name, token))) {
+        || (name.isOfASignIn()
+            && retiresTheNameOf(token, known)
+            && !NameRules.isItsOwn(name, token))) {
       throw new Refused(
           Refusal.NO_STORE, "The device's region is catching up with a revocation. Try again.");
     }

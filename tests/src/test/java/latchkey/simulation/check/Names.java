@@ -237,7 +237,8 @@ final class Names {
   /** Whether the login's name may have been retired between these views. */
   boolean mayBeRetired(Login login, Span span) {
     String device = login.mint().device().name();
-    if (login.box().isJunos() || (login.hasTheOfferedName() && gaveTheTokensOwnName(login.mint()))) {
+    if (login.box().isJunos()
+        || (login.hasTheOfferedName() && gaveTheTokensOwnName(login.mint()))) {
       return false;
     }
     if (login.hasThePlainName()) {
