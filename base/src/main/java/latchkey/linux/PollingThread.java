@@ -1,6 +1,7 @@
 package latchkey.linux;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /** A daemon thread that owns a {@link Poller}, and takes turns at it until it is stopped. */
 public final class PollingThread {
@@ -8,6 +9,7 @@ public final class PollingThread {
 
   private final Poller poller;
   private final Thread thread;
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private boolean stopping;
 
   /**
@@ -37,6 +39,11 @@ public final class PollingThread {
     }
   }
 
+  /** Completes once it uses no descriptor. On full CPUs that can be well after {@link #stop}. */
+  public CompletableFuture<Void> ended() {
+    return ended;
+  }
+
   private void run(Runnable turn, Runnable release) {
     try {
       while (!stopping) {
@@ -45,6 +52,8 @@ public final class PollingThread {
     } finally {
       try (poller) {
         release.run();
+      } finally {
+        ended.complete(null);
       }
     }
   }

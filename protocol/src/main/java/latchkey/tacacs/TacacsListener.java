@@ -6,6 +6,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import latchkey.linux.Linux;
 import latchkey.linux.Quota;
 import latchkey.linux.Sockets;
@@ -132,15 +133,22 @@ public final class TacacsListener implements AutoCloseable {
     }
   }
 
-  /** Returns once the port and every connection are closed. */
+  /** Returns once the port refuses. A thread that is over a second late cleans up after that. */
   @Override
   public synchronized void close() {
     if (!isClosed) {
       isClosed = true;
       workers.forEach(Worker::stop);
-      workers.forEach(Worker::closeArrivals);
-      listening.forEach(sockets::close);
+      listening.forEach(sockets::disconnect);
+      // A late thread still uses these numbers, which the kernel would give to other sockets.
+      var ends = workers.stream().map(Worker::ended).toArray(CompletableFuture<?>[]::new);
+      var _ = CompletableFuture.allOf(ends).thenRun(this::closeSockets);
     }
+  }
+
+  private synchronized void closeSockets() {
+    workers.forEach(Worker::closeArrivals);
+    listening.forEach(sockets::close);
   }
 
   /** Returns the port, which the kernel chooses if the address has none. */

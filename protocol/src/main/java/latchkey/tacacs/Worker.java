@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -127,6 +128,10 @@ final class Worker {
 
   void stop() {
     thread.stop();
+  }
+
+  CompletableFuture<Void> ended() {
+    return thread.ended();
   }
 
   void wake() {

@@ -391,6 +391,35 @@ class TacacsListenerTest {
     }
   }
 
+  /** In a server, an exception that ends a thread ends the process. */
+  @Test
+  void aThreadThatOutlastsTheCloseEndsCleanlyAndLeavesTheNextPortAlone() throws Exception {
+    var late = new CompletableFuture<Thread>();
+    var decided = new CompletableFuture<AuthorizationReply>();
+    var thrown = new CompletableFuture<Throwable>();
+    device.decision =
+        () -> {
+          late.complete(Thread.currentThread());
+          return CompletableFuture.completedFuture(decided.join());
+        };
+    var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (Socket asking = connect(ADDRESS)) {
+      asking.getOutputStream().write(opening(SHOW, 1, false));
+      late.join().setUncaughtExceptionHandler((_, failure) -> thrown.complete(failure));
+
+      listener.close();
+      assertThat(connects()).isFalse();
+
+      try (var next = TacacsListener.open(anyPort, device, () -> 4, 4, Threads.exactly(1));
+          var socket = new Socket(anyPort.getAddress(), next.port(), ADDRESS, 0)) {
+        decided.complete(PERMIT);
+        late.join().join();
+        assertThat(thrown).isNotDone();
+        assertThat(ask(socket, opening(SHOW, 2, true))).isEqualTo(PERMIT);
+      }
+    }
+  }
+
   private boolean connects() {
     try (Socket _ = connect(ADDRESS)) {
       return true;
