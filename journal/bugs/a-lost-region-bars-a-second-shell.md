@@ -53,11 +53,27 @@ The [outside check](../c-outside-check-of-0.7.0.md) had `barred` denials on IOS 
 
 That token cannot have taken the port. A port in doubt now heeds only marks that may hit its own box, and only from after the doubt began. Our first version left out that second condition, and this very history would still have been denied.
 
-## What is still denied, and must be
+## What the stamp left, and a name for each token
 
-In a lost region, a mark on another sign-in of the same user, or on a token from before the loss, still ends the shell. The lost home may have let that credential onto the port, and the command looks the same.
-The drill's checker has no excuse for that, and we added none. Its load can meet it only if one job has a shell on a lost region's IOS router while such a mark comes.
+A mark on another sign-in of the same user, or on a token from before the loss, still ended the shell. The lost home may have let that credential onto the port, and the command looks the same.
+We wrote that no design avoids this. That was wrong: it is forced only while the two shells can have the same name. The drill's checker has no excuse for the denial, so `DrainIT` could still fail by chance.
+
+The new test also met a second denial. Any mark on the user between a mint and its login retired the name that the mint had given, and the good token was refused.
+
+| Option | Why not, or what it costs |
+|---|---|
+| An excuse in the drill's checker | The denial can be avoided |
+| Stamp sign-ins as tokens are | It spares only those from after the loss |
+| Offer the sign-in's name, as on NX-OS | The sign-in's other token for that device still ends the shell |
+| Salt the standing name with the split | The lost home would refuse it. But marks that come ahead of a view, spare names and closes all depend on that name, and each mark still changes it |
+| **A name hashed from the token's serial** | Chosen, though the first table rejects it. For a day the region's IOS logins have tagged names, as a stand-in's do. It needs no state, and no view can change it |
+
+Only that token works under the name, in either home, so no other token's mark bears on its shell. The plain and the standing name work as before, and the stamp still spares their shells where it can.
+A refusal advises the standing name, since a spent token's name would be of no use.
+
+The simulation's `NameCheck` demanded the plain name on IOS. In a lost region it now takes a token's name too, if no mint has given it before, and `Names` lets no retirement excuse a denial under it. 120 seeds of `--draining` from 960700000 passed.
 
 ## Tests
 
 `DrainTest.aTokenFromAfterALossEndsNoShellOnAnotherPort` and `LoginRightsTest.aPortInDoubtOutlastsAMarkOnATokenForAnotherDevice` both fail with the earlier jar. `DrainTest.aShellThatTookItsPortInALostRegionIsDeniedUnderTheHostsLogin` guards the other side.
+`DrainTest.noOtherCredentialsMarkEndsAShellUnderTheNameThatCameWithItsToken` and `noOtherTokenOfItsSignInWorksUnderThatName` fail without the token's name.

@@ -33,7 +33,9 @@ That lock is the only one that leaves a password usable afterwards. No login can
 
 Reading the code found a second hole. A late witness handed over a device's revocation only as "retire its plain names", which does not change a password's name there. It now has the device revoked again if the lost directory had any service. That ends the device's logins from after the restore, once.
 
-An override has no step in which to take such a lock, so it leaves passwords working until the region or the audit record that has the mark is heard. P19 says so.
+We first thought that an override has no step in which to take such a lock, and had P19 say so. That let a revoked service through. In `ServicesTest.norDoesAnOverride` the only region that has the mark is cut off, and the revoked password logged in elsewhere.
+The log entry that begins the era is such a step. It now locks every working password, in the same jump of the view, so no follower sees the era without the locks. It has heard no region by then, so it always locks.
+Lifting the locks once every witness and the audit log have been heard would spare the admin one `unlock` for each password. It needs more stored state for a rare event that ends every login anyway, and was not built.
 
 ## Changes that only a server's folder has
 
