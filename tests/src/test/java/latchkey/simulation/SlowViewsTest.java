@@ -123,6 +123,49 @@ class SlowViewsTest {
   }
 
   @InWorlds
+  void aWitnessThatIsBrieflyLateCostsAServerThatIsFetchingNoLease(long seed) {
+    begin(seed);
+    List<Member> sources = world.witness(WEST).stream().filter(it -> !it.leads()).toList();
+    sources.forEach(it -> it.machine().setSlowBuilds(Machine.HUNG));
+
+    assertALateWitnessCostsNoLease();
+
+    sources.forEach(it -> it.machine().setSlowBuilds(0));
+    catchUp();
+  }
+
+  @InWorlds
+  void norOneThatIsBuilding(long seed) {
+    begin(seed);
+    stopItsViews();
+
+    assertALateWitnessCostsNoLease();
+
+    catchUp();
+  }
+
+  @InWorlds
+  void butNoLeaseRestsOnNoticesThatTheViewIsTooOldFor(long seed) {
+    begin(seed);
+    Shell revoked = west.logIn(BACKUP, ROUTER);
+    assertThat(revoked.run(COMMAND)).isEqualTo(PERMITTED);
+    stopItsViews();
+    importDevices();
+    world.runFor(ofSeconds(1));
+
+    world.witness(WEST).forEach(it -> it.machine().setSlowBuilds(Machine.HUNG));
+    addALargeDevice();
+    assertThat(east.revoke(BACKUP)).isEqualTo(SAVED);
+    world.runFor(ofSeconds(2));
+
+    assertThat(world.server(WEST, 1).run(revoked, COMMAND)).isEqualTo(REVOKED);
+    assertThat(revoked.run(COMMAND)).isEqualTo(NO_LEASE);
+    server.machine().setSlowBuilds(0);
+    world.runFor(ofSeconds(1));
+    assertThat(revoked.run(COMMAND)).isEqualTo(REVOKED);
+  }
+
+  @InWorlds
   void itsStatusNeverSaysCurrentWithoutAChangeThatIsDue(long seed) {
     begin(seed);
     long lock = east.lock(Subject.principal(BACKUP));
@@ -375,6 +418,27 @@ class SlowViewsTest {
     server.machine().setSlowBuilds(Machine.HUNG);
   }
 
+  /** A mark comes first as a notice, which a view that lacks the import cannot take. */
+  private void assertALateWitnessCostsNoLease() {
+    Shell revoked = west.logIn(BACKUP, ROUTER);
+    Shell good = west.logIn(MONITOR, ROUTER);
+    server.afterEachStep(it -> assertThat(it.status().standing()).isEqualTo(Standing.CURRENT));
+    importDevices();
+    world.runFor(ofSeconds(1));
+
+    Machine leader = world.leaderOf(world.witness(WEST)).machine();
+    leader.setSlowBuilds(Machine.HUNG);
+    addALargeDevice();
+    assertThat(east.revoke(BACKUP)).isEqualTo(SAVED);
+    world.runFor(ofMillis(600));
+    leader.setSlowBuilds(0);
+    world.runFor(ofMillis(1400));
+
+    assertThat(revoked.run(COMMAND)).isEqualTo(REVOKED);
+    world.runFor(ofSeconds(2));
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
+  }
+
   /** Shows that the view was behind until now. */
   private void catchUp() {
     long index = east.server().view().index();
@@ -400,6 +464,12 @@ class SlowViewsTest {
   private void giveAnUpstream() {
     assertThat(east.apply(PlainUser.upstreamFor(ROUTER))).isEqualTo(SAVED);
     world.runFor(ofSeconds(2));
+  }
+
+  /** A witness that is late with this asks for notices. */
+  private void addALargeDevice() {
+    Device large = Population.device("large", EAST, Platform.EOS, 200_000);
+    assertThat(east.apply(new Edit.PutDevice(large))).isEqualTo(SAVED);
   }
 
   private void importDevices() {

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A reply gives a lease in one of two ways. If it tells the {@link Losses} of all that the
  * mirror lacks, the owner enforces those and has its lease at once, and the polls go on while the
  * deltas are fetched and built. Otherwise the lease and the next poll wait for the mirror.
+ *
+ * <p>A witness that is late also sends notices, which a mirror that lacks earlier deltas cannot
+ * take. That reply gives no lease by its losses, but the next one may, so the polls go on.
  */
 public final class Follower {
   /** The process whose mirror it is. */
@@ -107,6 +110,9 @@ public final class Follower {
 
   private static final long SILENT_PERIOD_MS = 250;
 
+  /** Between polls whose notices the mirror cannot take. The witness answers those at once. */
+  private static final long UNFIT_PERIOD_MS = 250;
+
   /** With more pages than this still to be built, the next poll waits for them. */
   private static final int MOST_PAGES_WAITING = 256;
 
@@ -129,6 +135,9 @@ public final class Follower {
 
   /** Whether the last reply gave its lease by its losses. */
   private boolean runsAhead;
+
+  /** Whether it told any. */
+  private boolean wasToldLosses;
 
   /** Whether the next poll waits for the owner to take the pages of the last reply. */
   private boolean awaitsTheOwner;
@@ -167,11 +176,12 @@ public final class Follower {
     if (download.isRunning() && pagesWaiting == 0) {
       source.watch();
     }
-    if (!owner.isActive() || (download.isRunning() && !runsAhead)) {
+    long askedAtMs = around.loop().monotonicMs();
+    boolean mayRunAhead = runsAhead || (wasToldLosses && askedAtMs - sentAtMs >= UNFIT_PERIOD_MS);
+    if (!owner.isActive() || (download.isRunning() && !mayRunAhead)) {
       around.loop().schedule(RETRY_MS, this::poll);
       return;
     }
-    long askedAtMs = around.loop().monotonicMs();
     witness
         .poll(this::attempt)
         .thenCompose(this::take)
@@ -217,6 +227,7 @@ public final class Follower {
     if (losses != null) {
       noticesIn(renewal).forEach(owner::accept);
     }
+    wasToldLosses = losses != null;
     runsAhead = losses != null && hasAllButTheDeltasOf(renewal);
     if (losses != null && runsAhead) {
       runAhead(renewal, losses);
@@ -227,7 +238,13 @@ public final class Follower {
     for (Page page : noticesIn(renewal)) {
       taken = taken.thenCompose(_ -> owner.accept(page));
     }
-    return taken.thenRun(() -> leaseOnceMet(renewal));
+    return (wasToldLosses ? orAfterAPeriod(taken) : taken).thenRun(() -> leaseOnceMet(renewal));
+  }
+
+  private CompletableFuture<?> orAfterAPeriod(CompletableFuture<?> work) {
+    CompletableFuture<?> either = work.copy();
+    Loop.Timer timer = around.loop().schedule(UNFIT_PERIOD_MS, () -> either.complete(null));
+    return either.whenComplete((_, _) -> timer.cancel());
   }
 
   private void runAhead(Renewal renewal, Losses losses) {
