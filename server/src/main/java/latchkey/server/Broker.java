@@ -539,7 +539,7 @@ public final class Broker {
       spreading.heard(renewal.overShare());
       // The servers of a crowd give their CPU away on purpose.
       spreading.heardOfOthers(renewal.othersAreWell() && !core.oneOfACrowd);
-      health.renewed();
+      health.renewed(renewal.markIndex());
       core.emergency.leaseRenewed();
       saver.progressed();
       servers.renewed();

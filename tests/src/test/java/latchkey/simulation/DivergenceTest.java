@@ -2,6 +2,7 @@ package latchkey.simulation;
 
 import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.LOCKED;
+import static latchkey.simulation.world.Outcome.NO_LEASE;
 import static latchkey.simulation.world.Outcome.PERMITTED;
 import static latchkey.simulation.world.Population.BOB;
 import static latchkey.simulation.world.Population.DEPLOY;
@@ -16,10 +17,13 @@ import latchkey.model.marks.Subject;
 import latchkey.model.platforms.Platform;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Population;
+import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a false word for a restored disk, the centre has changes that the directory has lost. */
 class DivergenceTest {
@@ -120,6 +124,35 @@ class DivergenceTest {
           world.witness(CENTRAL).forEach(Member::restart);
           world.runFor(ofSeconds(10));
         });
+  }
+
+  /** A server of a crowd may borrow such snapshots from a neighbour that was left stopped. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServerGetsNoLeaseOnSnapshotsOfAnotherHistoryThatIsLonger(boolean inACut) {
+    var other = World.threeRegions(1);
+    for (int i = 0; i < 5; i++) {
+      other.region(EAST).revoke(BOB);
+    }
+    other.runFor(other.settings().snapshotInterval().plusSeconds(2));
+    var world = World.threeRegions(2);
+    Shell shell = world.region(WEST).logIn(DEPLOY, Population.ROUTER);
+    world.region(EAST).apply(new Edit.RemoveGrant(Population.GRANT.name()));
+    world.runFor(ofSeconds(2));
+    if (inACut) {
+      world.cutOff(WEST);
+    }
+
+    Server server = world.region(WEST).server();
+    server.kill();
+    server.snapshots().files.clear();
+    server.snapshots().files.putAll(other.region(WEST).server().snapshots().files);
+    server.start();
+    world.runFor(ofSeconds(5));
+
+    assertThat(server.view().index()).isGreaterThan(world.region(EAST).server().view().index());
+    assertThat(world.region(WEST).trySignIn(DEPLOY)).isEqualTo(NO_LEASE);
+    assertThat(shell.run("show version")).isEqualTo(NO_LEASE);
   }
 
   private static void assertNoImageBringsAGrantBack(World world, Runnable beforeTheHeal) {

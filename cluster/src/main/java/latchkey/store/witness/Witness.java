@@ -167,7 +167,11 @@ public final class Witness {
         heldBy(poll) < state.mirror.index()
             || lacksNotices(caller, poll)
             || !outlinesFor(poll).isEmpty();
-    boolean eager = !poll.patient() && lease.endMs() - arrivedAtMs > COMFORTABLE_LEASE_MS;
+    boolean eager =
+        !poll.patient()
+            && lease.endMs() - arrivedAtMs > COMFORTABLE_LEASE_MS
+            && !mayOweMarks()
+            && !isAhead(caller, poll);
     long seen = newsCount();
     CompletableFuture<?> complete =
         poll.caughtUp() || poll.standing().serves()
@@ -278,6 +282,18 @@ public final class Witness {
         : replica.barrier();
   }
 
+  /**
+   * Such a server's snapshots may be of another history, and no chain here could show that (P9). A
+   * witness that has lost its disks may rightly be behind those that were running, and gives the
+   * others no lease to serve by until it has been confirmed.
+   */
+  private boolean isAhead(Identity caller, StoreRequest.Poll poll) {
+    return caller.kind() == Identity.Kind.SERVER
+        && !poll.caughtUp()
+        && state.confirmedAtMs() > 0
+        && poll.markIndex() > state.mirror.outlined();
+  }
+
   /** A server that has yet to learn the feature level cannot be told of local locks or notices. */
   private long leaseEndMs(Identity caller, StoreRequest.Poll poll) {
     boolean untold =
@@ -287,7 +303,7 @@ public final class Witness {
     boolean deaf =
         (poll.known() == 0 && !state.mirror.outlook().isEmpty())
             || (poll.outlined() == 0 && state.mirror.outlined() > state.mirror.known());
-    return untold || deaf || mayOweMarks()
+    return untold || deaf || isAhead(caller, poll) || mayOweMarks()
         ? Long.MIN_VALUE / 2
         : Math.min(lease.endMs(), replica.ledAtMs() + LocalLock.LIST_HOLDS_MS);
   }

@@ -19,6 +19,10 @@ public final class LeaseHealth {
   /** Longer than a witness holds a poll, and shorter than a lease. */
   private static final long SILENCE_MS = 1000;
 
+  /** A crowded server would borrow the same history again from a neighbour that is stopped. */
+  private static final String CURE =
+      "stop it, empty its snapshot folder and those of the region's stopped servers on this host, and start it";
+
   private final Loop loop;
   private final Lease lease;
   private final Mirror mirror;
@@ -29,6 +33,7 @@ public final class LeaseHealth {
   private long renewedAtMs = Long.MIN_VALUE / 2;
   private long movedAtMs = Long.MIN_VALUE / 2;
   private boolean diverged;
+  private boolean isAhead;
 
   public LeaseHealth(Loop loop, Lease lease, Mirror mirror, BooleanSupplier keyFits) {
     this.loop = loop;
@@ -47,7 +52,8 @@ public final class LeaseHealth {
         });
   }
 
-  public void renewed() {
+  public void renewed(long witnessIndex) {
+    isAhead = mirror.index() > witnessIndex;
     renewedAtMs = loop.monotonicMs();
     wanted = mirror.want();
     diverged = false;
@@ -85,7 +91,11 @@ public final class LeaseHealth {
       movedAtMs = nowMs;
     }
     if (diverged) {
-      return "Its marks have diverged from its witness's: stop it, empty its snapshot folder, and start it";
+      return "Its marks have diverged from its witness's: " + CURE;
+    }
+    if (isAhead && nowMs - renewedAtMs < SILENCE_MS) {
+      return "It has changes that its witness lacks. Unless that was restored and has yet to catch up, its marks have diverged: "
+          + CURE;
     }
     if (nowMs - renewedAtMs < SILENCE_MS) {
       return "Its witness answers, but gives none: see the log of the witness's leader";

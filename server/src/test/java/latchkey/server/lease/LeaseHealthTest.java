@@ -55,8 +55,10 @@ class LeaseHealthTest {
     mirror.accept(
         new Page.Deltas(0, List.of(Delta.CODEC.encode(new Delta.Marked(List.of()), Level.FIRST))));
     assertThat(health.trouble()).contains("catching up");
+    renew(0, 0, false);
+    assertThat(health.trouble()).contains("changes that its witness lacks", "stopped servers");
     health.diverged();
-    assertThat(health.trouble()).contains("diverged");
+    assertThat(health.trouble()).contains("diverged from", "stopped servers");
   }
 
   private void renew(long leaseMs, long confirmationAgeMs, boolean cut) {
@@ -84,6 +86,6 @@ class LeaseHealthTest {
             false,
             0),
         loop.monotonicMs());
-    health.renewed();
+    health.renewed(0);
   }
 }
