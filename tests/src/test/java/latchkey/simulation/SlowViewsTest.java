@@ -38,6 +38,7 @@ import latchkey.model.marks.Subject;
 import latchkey.model.platforms.Platform;
 import latchkey.model.policy.Grant;
 import latchkey.model.policy.Need;
+import latchkey.model.policy.Role;
 import latchkey.simulation.machine.Machine;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Member;
@@ -47,6 +48,7 @@ import latchkey.simulation.world.Server;
 import latchkey.simulation.world.Shell;
 import latchkey.simulation.world.World;
 import latchkey.tacacs.Caller;
+import latchkey.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 /** P6, P9 and P10 for a server that is slow to build its views, as after a large change. */
@@ -273,6 +275,20 @@ class SlowViewsTest {
     world.runFor(ofMillis(500));
     server.machine().setSlowBuilds(0);
     assertThat(waiting.await()).isEqualTo(NO_ROLE);
+  }
+
+  @KnownIssue
+  @Test
+  void anEditThatOnlyWidensARoleHoldsUpNobody() {
+    begin(1);
+    Shell good = west.logIn(BACKUP, ROUTER);
+    stopItsViews();
+
+    var wider = new Role(GRANT.role(), 15, List.of(new Role.Rule(true, ".*")));
+    assertThat(east.apply(new Edit.PutRole(wider))).isEqualTo(SAVED);
+    world.runFor(ofSeconds(4));
+
+    assertThat(good.run(COMMAND)).isEqualTo(PERMITTED);
   }
 
   @InWorlds
