@@ -65,13 +65,13 @@ class CrowdLayout:
     def place(self, name: str) -> Json:
         return {"host": f"{self.prefix}{self.machine[name]}"}
 
-    def topology(self) -> str:
+    def topology(self, west_servers: int | None = None) -> str:
         regions = [
             {
                 "name": name,
                 "directory": self.place(f"{name}-directory"),
                 "shards": [[self.place(f"{name}-store-0-{n}") for n in range(3)]],
-                "servers": self.servers[name],
+                "servers": self.servers[name][: west_servers if name == "west" else None],
             }
             for name in REGIONS
         ]
@@ -106,11 +106,21 @@ class CrowdMachine(machines.Machine):
             subprocess.run(["tar", "-caf", archive, *names], cwd=self.work, check=True)
 
     def fill(self, workload: str) -> None:
-        """On machine 0: adds the fleet."""
+        """On machine 0: adds the fleet. Of the west's servers it needs only the first."""
         facts = json.loads((self.kit / workload).read_text())
         sizes = [f"--{kind}={facts['fleet'][kind]}" for kind in ("devices", "engineers", "jobs")]
         sizes.append("--region-share=" + ",".join(map(str, facts["region_share"])))
-        self.latchkey("lab", "fill", "topology.json", "--dir=cluster", *sizes)
+        (self.work / "first.json").write_text(self.layout.topology(west_servers=1))
+        self.latchkey("lab", "fill", "first.json", "--dir=cluster", *sizes)
+        lab = json.loads((self.work / "cluster/lab.json").read_text())
+        first = json.dumps(lab["regions"][0]["servers"][0])
+        lab["regions"][0]["servers"] = [
+            json.loads(first.replace("west-server-0", f"west-server-{n}"))
+            | {kind: f"{it['host']}:{it[kind]}" for kind in ("tacacs", "radius")}
+            | {"api": f"https://{it['host']}:{it['api']}"}
+            for n, it in enumerate(self.layout.servers["west"])
+        ]
+        (self.work / "cluster/lab.json").write_text(json.dumps(lab))
         shutil.copy(self.work / "cluster/lab.json", self.work / "files")
 
     def prepare(self, workload: str, seed: str) -> None:
@@ -276,8 +286,12 @@ class CrowdMachine(machines.Machine):
         self.note(number=number, do=fault["do"], region=fault["region"], processes=names, **times)
 
     def sample(self, start: float, seconds: float) -> None:
-        with open(self.work / "usage", "w", buffering=1) as out:
+        with (
+            open(self.work / "usage", "w", buffering=1) as out,
+            open(self.work / "drops", "w", buffering=1) as drops,
+        ):
             while time.time() < start + seconds:
+                print(json.dumps([time.time(), *dropped()]), file=drops)
                 cpu_s = 0.0
                 for name in [*self.names, "load"]:
                     with contextlib.suppress(OSError, ValueError):  # It is being restarted.
@@ -317,11 +331,27 @@ def cpu_times() -> list[int]:
     return [int(it) for it in Path("/proc/stat").read_text().split()[1 : 1 + len(TIMES)]]
 
 
+def interfaces() -> list[list[int]]:
+    rows = [line.split(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
+    return [list(map(int, numbers.split())) for name, numbers in rows if name.strip() != "lo"]
+
+
 def traffic() -> list[int]:
     """The bytes that the busiest interface has received, and sent."""
-    rows = [line.split(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
-    counts = [numbers.split() for name, numbers in rows if name.strip() != "lo"]
-    return [max((int(it[column]) for it in counts), default=0) for column in (0, 8)]
+    return [max((it[column] for it in interfaces()), default=0) for column in (0, 8)]
+
+
+def dropped() -> list[int]:
+    """Packets that interfaces dropped, in and out; full UDP buffers, in and out; TCP's resends."""
+    rows = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
+    counts = {
+        names[0] + name: number
+        for names, numbers in zip(rows[::2], rows[1::2])
+        for name, number in zip(names, numbers)
+    }
+    wanted = ("Udp:RcvbufErrors", "Udp:SndbufErrors", "Tcp:RetransSegs")
+    by_interfaces = [sum(it[column] for it in interfaces()) for column in (3, 11)]
+    return by_interfaces + [int(counts[name]) for name in wanted]
 
 
 def steps_of(log: Path, launched: float, zero: float) -> dict[str, float]:
