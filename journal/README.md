@@ -21,6 +21,8 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [Patches on the wire](patches-on-the-wire.md)
 - [A neighbour's snapshots](a-neighbours-snapshots.md)
 - [Storms of 300 and 1,000 servers](storms-of-300-and-1000-servers.md)
+- [A crowd shares its answers](a-crowd-shares-its-answers.md)
+- [Polls during a fetch](polls-during-a-fetch.md)
 - [The baseline](baseline.md)
 - [The consensus library, and what we replaced in it](consensus-library.md)
 - [Who owns a token](token-ownership.md)

@@ -46,3 +46,16 @@ Now each server's intervals are late by a drawn part of one, and a crowd does no
 | Its own snapshots' reach is ignored | It links what it does not need | `aServerBorrowsOnly…` |
 
 One trap was found by reading the runbook. Its cure for a server that has diverged is to empty its folder, and that server might now borrow the same history from a neighbour. The runbook now says to stop all that log it first.
+
+### A longer history
+
+That cure missed a server that was stopped already. And trying it showed a wrong permit, which borrowing only makes easier to meet: **a server whose view went beyond its witness's index got a lease with no check at all.** The witness has no chain for an index that it has not reached. So snapshots of a history that the directory had lost were served, without the marks saved since, until the directory had made as many changes again.
+
+| Option | Verdict |
+|---|---|
+| **A witness that has been confirmed gives no first lease to a server that is ahead of all that it knows** | Chosen. A server has only what its witness once had, so this is otherwise the sign of a restored witness, which gives no lease either |
+| The same for every lease | Tried first, and **wrong**. A witness that loses all its disks in a cut is rightly behind its running servers. A model tester foresaw that, and seed 131 of the simulation denied a good command for it |
+| Only a borrowed view must be vouched for | A link stays in the folder, and is the server's own at its next start. And a folder that was not emptied has the same fault |
+| A server deletes what has diverged, and its neighbours' links | A restore may need those files to find lost revocations |
+
+Such a server now refuses, and its log and the runbook name the stopped servers' folders too. `DivergenceTest` shows it with and without a cut. One window remains: while a late witness knows the server's index only by notices, it still has no chain to compare.
