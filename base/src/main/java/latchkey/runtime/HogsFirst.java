@@ -1,5 +1,7 @@
 package latchkey.runtime;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
@@ -11,6 +13,8 @@ import java.util.function.LongSupplier;
 public final class HogsFirst {
   /** A refused hog goes back and forth between servers. */
   private static final long HOG_LASTS_MS = 5000;
+
+  private static final CompletableFuture<Boolean> REFUSED = completedFuture(false);
 
   private final Loop loop;
   private final Hogs hogs = new Hogs();
@@ -42,7 +46,15 @@ public final class HogsFirst {
       return forOthers.enter(sender);
     }
     hogAtMs = nowMs;
-    return forHogs.enter(sender);
+    return isShutOut() ? REFUSED : forHogs.enter(sender);
+  }
+
+  /**
+   * Even a hog's least rate would then be taken from the others. It is never the first refusal, so
+   * a stall that all can wait out costs a hog nothing.
+   */
+  private boolean isShutOut() {
+    return forOthers.hasJustRefused() || (forOthers.isHoldingAny() && forHogs.hasJustRefused());
   }
 
   private boolean hasAHog() {

@@ -104,6 +104,14 @@ public final class Throttle {
     return turn;
   }
 
+  synchronized boolean hasJustRefused() {
+    return hasJustRefused(loop.monotonicMs());
+  }
+
+  private boolean hasJustRefused(long nowMs) {
+    return nowMs - refusedAtMs < limits.patienceMs();
+  }
+
   synchronized boolean isHoldingAny() {
     return !queue.isEmpty();
   }
@@ -128,7 +136,7 @@ public final class Throttle {
     boolean mostGetIn = 2 * queue.size() < allowance.demandPerS() * limits.patienceMs() / 1000;
     if (!mostGetIn) {
       graceEndsAtMs = nowMs;
-    } else if (nowMs - refusedAtMs >= limits.patienceMs()) {
+    } else if (!hasJustRefused(nowMs)) {
       graceEndsAtMs = nowMs + GRACE_MS;
     }
     refusedAtMs = nowMs;
@@ -138,7 +146,7 @@ public final class Throttle {
   private boolean isLasting(long nowMs) {
     return isHopeless()
         || allowance.isFlooded()
-        || (nowMs - refusedAtMs < limits.patienceMs()
+        || (hasJustRefused(nowMs)
             && nowMs >= graceEndsAtMs
             && !allowance.meetsTheDemand());
   }

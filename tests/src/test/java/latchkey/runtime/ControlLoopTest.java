@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleUnaryOperator;
+import java.util.function.LongSupplier;
 import latchkey.runtime.LoadModel.Second;
 import latchkey.runtime.LoadModel.Sessions;
 import latchkey.store.tokens.MintGate;
@@ -194,6 +195,36 @@ class ControlLoopTest {
     loop.run(30, _ -> 0, _ -> 1);
 
     assertThat(turns.stream().allMatch(turn -> turn.getNow(true))).isEqualTo(allGetIn);
+  }
+
+  @Test
+  void whileOthersAreRefusedAHogGetsNothingAndHoldsNoConnection() {
+    var loop = new LoadModel(SEED, Sessions.USUAL);
+    var throttle = new HogsFirst(loop, MintGate.LIMITS, () -> 800, () -> 800);
+    var hogs = new ArrayList<Boolean>();
+    var others = new ArrayList<CompletableFuture<Boolean>>();
+    loop.every(5, () -> hogs.add(throttle.enter("hog").getNow(true)));
+    loop.every(10, () -> others.add(throttle.enter("job-" + others.size() % 10)));
+
+    loop.run(10, _ -> 0, _ -> 1);
+
+    assertThat(others.subList(500, 900).stream().map(CompletableFuture::join))
+        .contains(true, false);
+    assertThat(hogs.subList(1000, 1800)).containsOnly(false);
+  }
+
+  @Test
+  void aStallThatAllCanWaitOutCostsAHogNothing() {
+    var loop = new LoadModel(SEED, Sessions.USUAL);
+    LongSupplier backlogMs = () -> loop.monotonicMs() / 1000 == 20 ? 1000 : 0;
+    var throttle = new HogsFirst(loop, MintGate.LIMITS, backlogMs, () -> 0);
+    var turns = new ArrayList<CompletableFuture<Boolean>>();
+    loop.every(5, () -> turns.add(throttle.enter("hog")));
+    loop.every(10, () -> turns.add(throttle.enter("job-" + turns.size() % 10)));
+
+    loop.run(30, _ -> 0, _ -> 1);
+
+    assertThat(turns).allMatch(turn -> turn.getNow(false));
   }
 
   private static DoubleUnaryOperator during(int fromS, int untilS, double then, double otherwise) {
