@@ -58,6 +58,7 @@ public final class Poller implements Executor, AutoCloseable {
   private final int alarm =
       Linux.checked("eventfd", linux.call(Call.EVENTFD2, 0, Linux.NONBLOCK_CLOEXEC, 0));
   private boolean closed;
+  private boolean hasJustFailed;
   private long lastSleepNs;
 
   public Poller() {
@@ -211,16 +212,25 @@ public final class Poller implements Executor, AutoCloseable {
     }
   }
 
+  /**
+   * A wait is interrupted when the process wakes from a pause, and the caller must then look round
+   * before it waits again. So only the wait after a failed one asks for its error.
+   */
   private int await(long timeoutUs) {
-    int ready;
-    if (timeoutUs % 1000 == 0) {
-      ready =
-          linux.call(Call.EPOLL_PWAIT, epoll, events.address(), MAX_EVENTS, timeoutUs / 1000, 0);
-    } else {
+    Call call = Call.EPOLL_PWAIT;
+    long timeout = timeoutUs / 1000;
+    if (timeoutUs % 1000 != 0) {
       Linux.writeTimespec(timeoutUs, argument);
-      ready =
-          linux.call(Call.EPOLL_PWAIT2, epoll, events.address(), MAX_EVENTS, argument.address(), 0);
+      call = Call.EPOLL_PWAIT2;
+      timeout = argument.address();
     }
+    if (!hasJustFailed) {
+      int ready = Linux.callBlind(call, epoll, events.address(), MAX_EVENTS, timeout, 0);
+      hasJustFailed = ready < 0;
+      return Math.max(0, ready);
+    }
+    hasJustFailed = false;
+    int ready = linux.call(call, epoll, events.address(), MAX_EVENTS, timeout, 0);
     return ready == -Linux.EINTR ? 0 : Linux.checked("epoll_wait", ready);
   }
 }

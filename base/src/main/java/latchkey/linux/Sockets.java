@@ -213,17 +213,29 @@ public final class Sockets {
     return inputBytes;
   }
 
+  /** Takes from the queue as much as the socket has room for. Returns 0, even if some is left. */
+  public int send(int fd, ByteQueue queue) {
+    return send(fd, queue, false, true);
+  }
+
   /**
-   * Takes from the queue as much as the socket has room for. Returns 0, even if some is left.
+   * The same, but it says only whether the stream still works, and so leaves no garbage.
    *
    * @param last also ends the stream, in the same packet as the last bytes
    */
-  public int send(int fd, ByteQueue queue, boolean last) {
+  public boolean reply(int fd, ByteQueue queue, boolean last) {
+    return send(fd, queue, last, false) == 0;
+  }
+
+  private int send(int fd, ByteQueue queue, boolean last, boolean needsTheError) {
     int flags = last ? MSG_NOSIGNAL | MSG_MORE : MSG_NOSIGNAL;
     while (!queue.isEmpty()) {
       int length = queue.copyTo(output, 0, BUFFER_BYTES);
-      // A socket tells its error once, so a second try would miss a refusal.
-      int count = linux.call(Call.SENDTO, fd, output.address(), length, flags, 0);
+      // A socket tells its error once. A second try learns only that the stream is broken.
+      int count =
+          needsTheError
+              ? linux.call(Call.SENDTO, fd, output.address(), length, flags, 0)
+              : linux.callRepeatable(Call.SENDTO, fd, output.address(), length, flags, 0);
       if (count < 0) {
         return count == -Linux.EAGAIN ? 0 : count;
       }

@@ -146,9 +146,7 @@ public final class Throttle {
   private boolean isLasting(long nowMs) {
     return isHopeless()
         || allowance.isFlooded()
-        || (hasJustRefused(nowMs)
-            && nowMs >= graceEndsAtMs
-            && !allowance.meetsTheDemand());
+        || (hasJustRefused(nowMs) && nowMs >= graceEndsAtMs && !allowance.meetsTheDemand());
   }
 
   private boolean isHopeless() {

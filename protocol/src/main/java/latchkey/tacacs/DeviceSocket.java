@@ -294,7 +294,7 @@ final class DeviceSocket implements Transport, Poller.Watcher {
   }
 
   private void flush() {
-    if (worker.sockets.send(fd, unsent, closing) < 0) {
+    if (!worker.sockets.reply(fd, unsent, closing)) {
       close();
     } else if (unsent.size() > MAX_UNSENT_BYTES) {
       worker.clients.complain(sender.address, "it does not read its replies");

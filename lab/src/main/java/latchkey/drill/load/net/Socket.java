@@ -127,7 +127,7 @@ public final class Socket {
     if (descriptor == null || unsent.isEmpty()) {
       return;
     }
-    int result = sockets.send(descriptor.fd, unsent, false);
+    int result = sockets.send(descriptor.fd, unsent);
     if (result < 0) {
       failWithError(result);
     } else {
