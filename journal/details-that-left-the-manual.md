@@ -624,3 +624,20 @@ An attempt and its proof end after ten minutes, or at a revocation. After a 503 
 ## From "Engineers from LDAP"
 
 | A locked engineer returns under another name | They are left out until the old name is unlocked. A [local lock](../docs/local-locks.md) that a rename overtakes covers both names |
+
+## From "Formats"
+
+| Test | Checks that |
+|---|---|
+| `FormatsTest` | No level's shapes have changed |
+| `Stored*Test` | Each release's samples, which must never change, give the same answers |
+| `WholeSnapshotsTest` | Restoring a snapshot changes no answer |
+| `ReleasesAgreeIT` | Earlier releases give the same answers and snapshots for the same logs. `-Dseeds=N` runs more |
+| `UpgradeIT`, `OlderReleasesIT` | 0.6.0 upgrades and rolls back under load, and each earlier release upgrades while stopped |
+| `TooOldToServeTest` | Below level 6 nothing is served, and the upgrade revives no shell |
+
+## From "Limits"
+
+| Whether a shell was revoked while its server was paused | Denies in time, but may first [take 0.1 s](../docs/overload.md#deadlines), in which a device may give up and use its fallback | Repeat the command. List two servers and no fallback |
+
+| Whom some changes revoke, if a link has not carried even their names in 2 s | Refuses everybody until it has | Repair the link |
