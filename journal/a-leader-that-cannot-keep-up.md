@@ -62,3 +62,16 @@ We repeated it with 18 processes and the load on four shared CPUs, and six kills
 
 Members now lower their optimizing compiler, as servers do (c830eca8). The loop's part of the process rose only from 26 to 29%, and the third run had that change. **It does not end the denials**, and the known issue stays.
 Dialling a dead member less often than every 50 ms would gain another tenth at most, and was not built.
+
+### How little is too little
+
+`faults/denial-new-leader-is-short-of-cpu.py` holds both followers to a share of a CPU, and kills the leader. Then 100 good shells send a command each, over 10 s. Nothing else runs in its lab, so the shares are lower than a busy shard needs.
+
+| Each follower's share | 1 | 0.3 | 0.1 | 0.05 |
+|---|--:|--:|--:|--:|
+| Denied, of 100 | 0 | 0 | 13 | 76, 78 |
+
+While the leader lived, none was denied at any share. In the one run at 0.05 whose logs we read, nobody was elected in those 10 s, and the server's lease ended after about 2.
+
+We found no small cure. A server without a witness cannot know of a revocation, so it must deny. A longer lease would hide the election, and make every revocation slower by as much.
+What is left is to make an election and a first round cost less CPU, by running that code beforehand. We did not try it.
