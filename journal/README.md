@@ -121,6 +121,7 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 
 ## The audit log
 
+- [The audit log against its targets](audit-against-its-targets.md)
 - [Closed audit files by column](audit-columns.md)
 - [Proving the audit log](audit-proof.md)
 - [Who had access at an earlier time](access-at.md)

@@ -59,4 +59,4 @@ A model tester who had not written the code ran `faults/loss-audit-records-under
 
 On a lab whose authority was rotated under a running server, `audit verify` raised no alarm, and a changed file showed as a warning in `status`. On a terminal a long search showed its progress, and Ctrl-C ended it in 0.35 s.
 
-One drill with nine faults failed. It ran 18 processes on four CPUs, and all three regions were overloaded from its first second, before any fault. It had 91 late logins, 21 late commands and 9 denials for want of a lease or of room, but no wrong permit, and none of 37,893 records was missing. Members wrote eight seals in all, so those were not its load. It was not traced further.
+One drill with nine faults failed. It ran 18 processes on four CPUs, and all three regions were overloaded from its first second, before any fault. It had 91 late logins, 21 late commands and 9 denials for want of a lease or of room, but no wrong permit, and none of 37,893 records was missing. Members wrote eight seals in all, so those were not its load. [It was traced later](audit-against-its-targets.md#the-drill-that-failed-on-four-cpus), to a want of CPU.
