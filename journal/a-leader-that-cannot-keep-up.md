@@ -73,5 +73,5 @@ Dialling a dead member less often than every 50 ms would gain another tenth at m
 
 While the leader lived, none was denied at any share. In the one run at 0.05 whose logs we read, nobody was elected in those 10 s, and the server's lease ended after about 2.
 
-We found no small cure. A server without a witness cannot know of a revocation, so it must deny. A longer lease would hide the election, and make every revocation slower by as much.
+We found no small cure. A server without a witness cannot know of a revocation, so it must deny. A longer lease would hide the election, but a server that is cut off would permit a revoked shell for as much longer.
 What is left is to make an election and a first round cost less CPU, by running that code beforehand. We did not try it.

@@ -140,3 +140,73 @@ These three runs took 245 core-hours.
 
 We had 70 core-hours. The last layout had 814 cores, and a run holds its machines for about seven minutes, so it would cost over 110 with the staging. It would also go unjudged again.
 Its worst hosts gave a machine 2.8 cores, where a server and its load wanted 3.3 and more for 390 logins a second. So each machine now gets 300, and **four times the peak** is the most that fits: 424 cores, for about 63 core-hours.
+
+### The result
+
+It is one run of `tenfold.json` at 0.4 of its rates, fleet and marks, with seed 307 and the product of 85cbf0c7. There were 41 servers on 40 machines, and seven shards. The load wrote all 400,000 standing marks itself.
+The leader of the west's witness was killed at 90 s, and a server at 115 s. **The hosts withheld 86 of the 424 cores**, which is a fifth, and more than in any earlier run.
+
+**The checker judged it, and it failed.** The load was at most 0.72 s late.
+
+| | Wrong | Of |
+|---|--:|--:|
+| Good requests denied | **4** | 34.8 million |
+| Owed a denial, and got a permit or no answer | 0 | 3.6 million |
+| A token or code worked twice | 0 | 101,443 |
+| Records missing from the audit log (P13) | 0 | 764,363 |
+| A good command had no permit within 2 s in an overload (P14) | 0 | 1.6 million |
+| A login held up for over 2 s beside a bad member (P12) | **15** | 2.5 million |
+| Tries of mints that were refused or timed out, with no fault | **3,251** | 1.7 million |
+| The same for redemptions, and for probes | **29**, **122** | 1.8 million, 1.9 million |
+
+P13 covers 200 devices, and every sign-in, change and mark. **The search ran after 37 of the 41 servers had been destroyed with their disks**, and took under 57 s.
+Of the sessions 99.8% completed. The killed leader had a successor within 0.15 s, and neither kill caused a denial.
+
+### Where the time went
+
+This is from 40 to 90 s, with 12,000 logins, 259,000 commands and 223,000 records a second. The limit is four times the peak's, or 12.4 cores.
+
+| Threads | Cores | In the kernel | Waiting for a CPU | Wake-ups a second |
+|---|--:|--:|--:|--:|
+| Servers: TACACS+ | 29.6 | 17.4 | 34 | 169,000 |
+| Servers: the loop | 6.9 | 2.1 | 5.4 | 38,000 |
+| Servers: the API | 6.8 | 1.7 | 8.6 | 26,000 |
+| Servers: audit copies | 2.9 | 0.7 | 2.0 | 9,500 |
+| **Servers, in all** | **54.8** | 24.6 | 65 | 275,000 |
+| Members: the loop | 4.6 | 0.7 | 1.5 | 17,000 |
+| Members: packing audit files | 1.8 | 0.1 | 0.1 | 800 |
+| **Members, in all** | **14.7** | 4.1 | 5.8 | 75,000 |
+| The load | 51.8 | 35.4 | 19 | 118,000 |
+
+The servers' machines were 38% busy, had 21% withheld, waited for the disk for 2%, and were idle for 39%. So the product took **69.5 cores, or 5.6 times the limit**.
+That is 17 for each peak, against 15 at 390 logins for each server, 13 at 530, and 8 at 1,000. Light servers share their wake-ups and syncs among fewer requests.
+
+| ms from when it was due | p50 | p99 | The longest |
+|---|--:|--:|--:|
+| A command | 0.74 | 240 | 3,598 |
+| A record | 17 | 334 | 5,072 |
+| A mint | 21 | 342 | 6,677 |
+| A redemption | 20 | 315 | 3,235 |
+
+### Why the last ones were last
+
+Nine of the 40 servers' machines lost half their CPU or more, in at least two of the samples, which were 5 s apart. **Four machines had 88% of the commands that took over 0.1 s.**
+
+| Machine | Withheld | Commands over 0.1 s | Mints with no answer, outside the server's kill | Good requests denied |
+|---|---|--:|--:|--:|
+| `central-server-7` | About 60% throughout | 279,000 | 969 | 0 |
+| `west-server-0` and `-1` | 63% at 80 s, then about 50% | 148,000 | 1,237 | 4 |
+| `west-server-9` | 40 to 60% for most of it | 120,000 | 1,279 | 0 |
+| `west-server-16` | 20 to 50% from 75 s | 95,000 | 15 | 0 |
+| The other 36 | | 89,000 | 0 | 0 |
+
+- **All four denials came from `west-server-0`, between 79.8 and 82 s.** Its host had just gone from withholding a fifth to 63%. It shared what was left with a second server and with the load, which has a higher priority.
+  The two servers got 1.7 cores, and on average 17 of their threads were waiting for one. This one could not decide within 2 s, lost its lease, and denied. That is known issue 25.
+- The report's examples of P12 are mints that `central-server-7` refused for the west's devices, 19 s after the leader's kill. That server refused mints long before the kill too.
+
+### What we got wrong
+
+- We chose 300 logins for each machine so that the worst host would carry them. That kept the load on time, but the servers there still refused mints. And we left two servers on one machine, which is where the denials were.
+- We allowed 20 s for the standing marks. With the regions' delays and 41 servers, each batch of 4,960 took about 1.4 s, and all took two minutes with every machine held.
+
+The run took 67 core-hours.
