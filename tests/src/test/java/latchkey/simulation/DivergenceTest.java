@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static latchkey.simulation.world.Outcome.LOCKED;
 import static latchkey.simulation.world.Outcome.NO_LEASE;
 import static latchkey.simulation.world.Outcome.PERMITTED;
+import static latchkey.simulation.world.Outcome.SIGNED_IN;
 import static latchkey.simulation.world.Population.BOB;
 import static latchkey.simulation.world.Population.DEPLOY;
 import static latchkey.simulation.world.Region.CENTRAL;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 import latchkey.model.estate.Edit;
 import latchkey.model.marks.Subject;
 import latchkey.model.platforms.Platform;
+import latchkey.simulation.machine.Machine;
 import latchkey.simulation.world.Member;
 import latchkey.simulation.world.Population;
 import latchkey.simulation.world.Server;
@@ -130,11 +132,6 @@ class DivergenceTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aServerGetsNoLeaseOnSnapshotsOfAnotherHistoryThatIsLonger(boolean inACut) {
-    var other = World.threeRegions(1);
-    for (int i = 0; i < 5; i++) {
-      other.region(EAST).revoke(BOB);
-    }
-    other.runFor(other.settings().snapshotInterval().plusSeconds(2));
     var world = World.threeRegions(2);
     Shell shell = world.region(WEST).logIn(DEPLOY, Population.ROUTER);
     world.region(EAST).apply(new Edit.RemoveGrant(Population.GRANT.name()));
@@ -143,16 +140,45 @@ class DivergenceTest {
       world.cutOff(WEST);
     }
 
+    Server server = restartOnAnotherHistory(world);
+
+    assertThat(server.view().index()).isGreaterThan(world.region(EAST).server().view().index());
+    assertThat(world.region(WEST).trySignIn(DEPLOY)).isEqualTo(NO_LEASE);
+    assertThat(shell.run("show version")).isEqualTo(NO_LEASE);
+  }
+
+  /** The witness has no chain for an index that it knows only by notices. */
+  @KnownIssue
+  @Test
+  void evenWhileItsWitnessIsLate() {
+    var world = World.threeRegions(2);
+    world.region(EAST).lock(Subject.principal(DEPLOY));
+    world.runFor(ofSeconds(2));
+    world.witness(WEST).forEach(it -> it.machine().setSlowBuilds(Machine.HUNG));
+    for (int i = 0; i < 5; i++) {
+      var large = Population.device("large-" + i, EAST, Platform.EOS, 200_000);
+      world.region(EAST).apply(new Edit.PutDevice(large));
+    }
+
+    restartOnAnotherHistory(world);
+
+    assertThat(world.region(WEST).trySignIn(DEPLOY)).isNotEqualTo(SIGNED_IN);
+  }
+
+  /** That history has five changes of its own. */
+  private static Server restartOnAnotherHistory(World world) {
+    var other = World.threeRegions(1);
+    for (int i = 0; i < 5; i++) {
+      other.region(EAST).revoke(BOB);
+    }
+    other.runFor(other.settings().snapshotInterval().plusSeconds(2));
     Server server = world.region(WEST).server();
     server.kill();
     server.snapshots().files.clear();
     server.snapshots().files.putAll(other.region(WEST).server().snapshots().files);
     server.start();
     world.runFor(ofSeconds(5));
-
-    assertThat(server.view().index()).isGreaterThan(world.region(EAST).server().view().index());
-    assertThat(world.region(WEST).trySignIn(DEPLOY)).isEqualTo(NO_LEASE);
-    assertThat(shell.run("show version")).isEqualTo(NO_LEASE);
+    return server;
   }
 
   private static void assertNoImageBringsAGrantBack(World world, Runnable beforeTheHeal) {
