@@ -58,4 +58,4 @@ That cure missed a server that was stopped already. And trying it showed a wrong
 | Only a borrowed view must be vouched for | A link stays in the folder, and is the server's own at its next start. And a folder that was not emptied has the same fault |
 | A server deletes what has diverged, and its neighbours' links | A restore may need those files to find lost revocations |
 
-Such a server now refuses, and its log and the runbook name the stopped servers' folders too. `DivergenceTest` shows it with and without a cut. One window remains: while a late witness knows the server's index only by notices, it still has no chain to compare.
+Such a server now refuses, and its log and the runbook name the stopped servers' folders too. `DivergenceTest` shows it with and without a cut. One window remains: while a late witness knows the server's index only by notices, it still has no chain to compare. That is known issue 66.

@@ -4,6 +4,8 @@
 
 With [1,000 servers](storms-of-300-and-1000-servers.md#1000-servers-an-import-and-a-million-marks), an import cost 333 of them their leases. All 333 logged that they were catching up, so their fetches were moving and no renewal had come for a second. They lost their leases in bursts, 240 of them within 0.2 s, which fits one reply better than dropped packets.
 
+The logs do not show the replies, so what follows is a cause that fits, and is not proven for that run.
+
 We had suspected a reply with no losses. But an import's losses can always be told, and a server that is told none needs the deltas whatever it asks. Reading found another way:
 
 1. The server runs ahead by losses, so its view is some deltas behind its witness's.

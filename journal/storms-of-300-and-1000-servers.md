@@ -18,6 +18,8 @@ A miniature with four servers on two CPUs opened two of them after 1.7 to 1.9 s,
 | [1,000: an import and a million marks](#1000-servers-an-import-and-a-million-marks) | **Failed** | | 1,144 to 2,470 | 0 |
 | [1,000: the storm](#1000-servers-the-storm) | **Failed badly.** The witness's leader is full | 14 and 20 s, 26 and 24 s | 96,501 | 8 |
 
+[A later run](a-crowd-shares-its-answers.md) follows up the leader, the import and the three time-outs.
+
 No run permitted a revoked shell. Each is a single run. Together with the trials they took about 360 core-hours.
 
 `bench/crowd_machines.py` has the steps of every run here. Sixteen servers share a machine of eight virtual CPUs. Every other process has a machine of its own, and the load has 10 to 16. Regions are 40, 60 and 80 ms apart.
