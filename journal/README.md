@@ -14,6 +14,7 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [Servers serve only from level 6](serving-only-from-level-6.md)
 - [A lease does not wait for the view](a-lease-does-not-wait-for-the-view.md)
 - [What a lease may wait for](what-a-lease-may-wait-for.md)
+- [A test that relied on the scheduler](a-test-that-relied-on-the-scheduler.md)
 - [An idle server](an-idle-server.md)
 - [A light server's cost](a-light-servers-cost.md)
 - [A storm, with and without yielding](a-storm-with-and-without-yielding.md)

@@ -27,7 +27,7 @@ The upgrade's own denials were not replayed, so that they had this cause remains
 ### That was not the whole cause: the compiler's priority
 
 The script then **failed in the full suite**, with 2 of 138 good commands denied and an answer after 3.7 s. Eight copies side by side failed six times, nearly always with "The server is busy" after a stall of 2 to 5 s.
-It is unchanged, and is back in the suite.
+It went back into the suite unchanged, and was [later replaced](a-test-that-relied-on-the-scheduler.md).
 
 To find the thread, a copy of the script reset some of the server's nice values from outside, every 0.3 s. Eight labs ran at once at eef36366, on four CPUs each. We did not record what the host withheld.
 
