@@ -307,8 +307,8 @@ BUGS: dict[str, list[tuple[str, str, str]]] = {
     "a-mark-retires-other-sign-ins": [
         (
             "feed/NameRules",
-            "signInNameRetiredAt(token) > redeemedAt",
-            "retaggedAt(line.user(), line.device()) > redeemedAt",
+            "return retiredAt > redeemedAt",
+            "return retaggedAt(line.user(), line.device()) > redeemedAt",
         )
     ],
     # Standing names
