@@ -28,7 +28,7 @@ from pathlib import Path
 
 import blackbox as bb
 from clients import radius, tacacs
-from traffic import Api, Tac, change, p_account, p_author, p_login, pid
+from traffic import Api, Tac, change, p_account, p_author, p_login, pid, ready
 
 SETTINGS = {
     "staleness_ceiling": "60s",
@@ -39,7 +39,7 @@ SETTINGS = {
 }
 PLATFORMS = ("ios", "nxos", "eos", "ios")
 JOBS, DEVICES, SHELLS, COMMANDS, WAVES_KEPT = 10, 12, 36, 40, 20
-LEVEL_MB = 2
+LEVEL_MB, AUDIT_FILE_MIB = 2, 4
 tally = collections.Counter()
 
 
@@ -164,6 +164,25 @@ def live_bytes(lab, process):
     )
 
 
+def rotate_often(lab):
+    """A server holds its live audit file in memory, compressed. A lab's would swing by 3 MB."""
+    servers = [server["id"] for region in lab.regions for server in region["servers"]]
+    lab.do("kill", *servers)
+    for server in servers:
+        config = lab.dir / server / "config.yaml"
+        text, found = re.subn(r"(?<=audit_file_mib: )\d+", str(AUDIT_FILE_MIB), config.read_text())
+        bb.need("the audit file's size is set once", found, 1)
+        config.write_text(text)
+    lab.do("start", *servers)
+    await_servers(lab)
+
+
+def await_servers(lab):
+    """On few CPUs the set-up can cost them their leases."""
+    for server in map(lab.server, range(3)):
+        bb.need("a server is ready", ready(lab, server, 120) is not None, True)
+
+
 def soak(lab, minutes, removes):
     processes = [
         p["id"] for r in lab.regions for p in (r["directory"], *r["stores"], *r["servers"])
@@ -174,6 +193,7 @@ def soak(lab, minutes, removes):
         parts = [wave.estate() for wave in coming[at : at + 200]]
         estate = {kind: [record for part in parts for record in part[kind]] for kind in parts[0]}
         bb.need("the estate", change(lab, **estate)[0], 200)
+        await_servers(lab)
     print("minute", *processes)
     began = time.monotonic()
     for number in itertools.count():
@@ -219,5 +239,6 @@ if __name__ == "__main__":
     parser.add_argument("--remove", action="store_true")
     options = parser.parse_args()
     with bb.Lab("--servers", 1, *(f"--set={k}={v}" for k, v in SETTINGS.items())) as running:
+        rotate_often(running)
         soak(running, options.minutes, options.remove)
     bb.finish()
