@@ -537,6 +537,15 @@ async function bothWorkInsideACut(page, desk) {
   await sees(card, "since been saved for all regions");
 }
 
+async function anotherRegionsCutShowsItsTimeToTheCeiling(desk) {
+  await ask("cut", "east");
+  await open(desk, "Regions");
+  const east = desk.getByRole("region", { name: "east" });
+  await east.getByRole("heading", { name: "east unreachable" }).waitFor();
+  await sees(east, /^\d+ h \d+ min ?to the ceiling$/);
+  await ask("heal", "east");
+}
+
 try {
   const [page, desk] = [await visit(), await visit()];
   await desk.emulateMedia({ colorScheme: "dark" });
@@ -553,6 +562,7 @@ try {
   await aLockSaysWhatItLeavesRunning(tia, desk);
   await aLockNamesTheRegionThatLacksIt(desk);
   await bothWorkInsideACut(page, desk);
+  await anotherRegionsCutShowsItsTimeToTheCeiling(desk);
   assert.deepEqual(scriptErrors, []);
 } catch (failure) {
   for (const page of browser.contexts().flatMap((context) => context.pages())) {
