@@ -20,7 +20,17 @@ class StoredMomentsTest {
   private static final int FIRST_LEVEL_WITH_MOMENTS = 4;
   private static final int LAST_RELEASED_LEVEL = 6;
 
-  private static final Set<String> NEVER_STORED = Set.of("model.Refusal.UPGRADE_DUE");
+  /** A server gives these itself, and asks no member. */
+  private static final Set<String> NEVER_STORED =
+      Set.of(
+          "model.Refusal.UPGRADE_DUE",
+          "model.Refusal.KEY_EXPIRED",
+          "model.Refusal.WRONG_ADDRESS",
+          "model.Refusal.OTHER_REGION");
+
+  /** Only servers take patches. {@code StoredSnapshotsTest} has theirs. */
+  private static final String OF_PATCHES =
+      "feed\\.(Page\\.Patched|Patch\\.Range|ViewTable\\.Name).*";
 
   private static final List<String> SCENARIOS =
       List.of(
@@ -76,7 +86,12 @@ class StoredMomentsTest {
           "LogoutTest#withNoAccountingALogoutSparesTheNextRunOnThePortWhicheverServersItAsks",
           "LogoutTest#norIfItWasRevokedAloneThoughAnotherSignInOfThatTimeStillDoes",
           "UpgradeToNamesTest#aRenamedDevicesShellIsListedUnderTheIdThatItsMintGave",
-          "StalledStepTest#aSenderThatWasReleasedLeavesTheShellsToTheReceiver");
+          "StalledStepTest#aSenderThatWasReleasedLeavesTheShellsToTheReceiver",
+          "RareShapeScenarios#aVetoIsSentAsADenialAndThenComesInAnOutline",
+          "EmergencyTest#eachKindOfSignInHasItsOwnGrantsOnEveryPlatformAndInOneRegion",
+          "EmergencyTest#theHealEndsItAndNoLaterCutBringsItBack",
+          "EmergencyTest#twoPeopleExtendEmergencyGrantsAloneForTheShorterTimeThroughALossOfPower",
+          "ServicesTest#aPasswordWorksAgainAndAgainOnEveryPlatformButOnlyUnderItsNameAndFromItsAddresses");
 
   @BeforeAll
   static void pickAfreshIfAsked() throws IOException, ReflectiveOperationException {
@@ -108,6 +123,7 @@ class StoredMomentsTest {
         .as("What no sample holds. See docs/internals/formats.md.")
         .isNotEmpty()
         .filteredOn(part -> !parts.held().contains(part) && !NEVER_STORED.contains(part))
+        .filteredOn(part -> !part.matches(OF_PATCHES))
         .isEmpty();
   }
 

@@ -22,11 +22,15 @@ import java.util.stream.Stream;
 import latchkey.consensus.Done;
 import latchkey.directory.AuditedDenials;
 import latchkey.directory.DirectoryClient;
+import latchkey.directory.SampleDenials;
 import latchkey.directory.UnreadAudit;
+import latchkey.lab.SoftSshKey;
 import latchkey.model.Prefix;
+import latchkey.model.credentials.SshKey;
 import latchkey.model.credentials.SsoIdentity;
 import latchkey.model.estate.Device;
 import latchkey.model.estate.Edit;
+import latchkey.model.estate.LostVeto;
 import latchkey.model.estate.Principal;
 import latchkey.model.estate.Upstream;
 import latchkey.model.marks.Mark;
@@ -36,6 +40,8 @@ import latchkey.model.platforms.Line;
 import latchkey.model.platforms.LineKind;
 import latchkey.model.platforms.Platform;
 import latchkey.model.policy.AdminRight;
+import latchkey.model.policy.Grant;
+import latchkey.model.policy.Role;
 import latchkey.simulation.world.Client;
 import latchkey.simulation.world.Close;
 import latchkey.simulation.world.Holder;
@@ -60,6 +66,9 @@ import org.junit.jupiter.api.Test;
 /** As {@link SampleScenarios}, for states that follow a loss, an upstream or a late change. */
 class RareShapeScenarios {
   private static final long TIMEOUT_MS = 10_000;
+
+  private static final Role VETO = new Role("never", 0, List.of(Role.Rule.veto("reload")));
+  private static final Grant VETO_GRANT = new Grant("never", List.of("noc"), List.of("*"), "never");
 
   private final World world =
       World.threeRegions(1, Map.of("token_lifetime", "10s", "login_lifetime", "30s"));
@@ -97,7 +106,8 @@ class RareShapeScenarios {
                 List.of(new Mark(Mark.Kind.LOCK, Subject.principal(BACKUP), 0)),
                 List.of(Population.GRANT.name()),
                 List.of(SWITCH.prefix()),
-                true)));
+                true,
+                LostVeto.of(VETO_GRANT, VETO).stream().toList())));
     await(directory.endReading(period));
   }
 
@@ -224,6 +234,29 @@ class RareShapeScenarios {
     save(boxes("new-", 12, 5000));
     Invitee.invitedAt(central, ALICE).enrolAt(central, 0).awaitYes();
     save(new Edit.PutDevice(strict.withAFallback().withSecrets(others)));
+    world.runFor(ofSeconds(3));
+    world.cutOff(WEST);
+    world.nodes(WEST).forEach(it -> it.process().resume());
+  }
+
+  @Test
+  void aVetoIsSentAsADenialAndThenComesInAnOutline() {
+    var viewer = new Role("viewer", 1, List.of(new Role.Rule(true, "show .*")), List.of(), true);
+    var erin =
+        new Principal("erin", Principal.Kind.ENGINEER, List.of("noc"), false)
+            .withAliases(List.of("e.smith"))
+            .withEmergencyKeys(List.of(SshKey.parse(new SoftSshKey("erin").line() + " laptop")));
+    save(new Edit.PutRole(viewer), new Edit.PutPrincipal(erin));
+    LostVeto veto = LostVeto.of(VETO_GRANT, VETO).orElseThrow();
+    await(SampleDenials.sendFrom(world.witness(WEST).getFirst().around(), veto, viewer));
+    world.directory().get(WEST.number()).kill();
+    world.runFor(ofSeconds(15));
+    world.nodes(WEST).forEach(it -> it.process().pause());
+    world.runFor(ofSeconds(3));
+
+    LateRegionTest.flood(world, BACKUP, 0);
+    save(boxes("new-", 12, 5000));
+    save(new Edit.PutRole(VETO), new Edit.PutGrant(VETO_GRANT));
     world.runFor(ofSeconds(3));
     world.cutOff(WEST);
     world.nodes(WEST).forEach(it -> it.process().resume());
