@@ -97,3 +97,35 @@ These ran on virtual machines with 4 cores, Maven offline and no outside clients
 | `UpgradeIT` | The upgrade took 243 s, and its load ended after 239 s | The load runs for twice as many turns below 8 CPUs |
 | `AuditIT` | A search named a healthy region as unanswered | The product: 947ea95 |
 | The light check | In the second run, 6 of 16,419 rightful requests were undecided, within about 6 s. In the third, 4 of 14,398 answers took 2.01 to 2.13 s, one of them to a revoked shell, and P10 got no case | None. Its CPUs were 70% busy when it passed, and 76% and 84% when it failed. We infer that the 18 processes lacked CPU, and have not traced it |
+
+## Getting back under 30 minutes
+
+By 0.7.0 the jobs took 28 to 31 minutes on 32 CPUs, after a build of 1.5 to 2. A fresh clone is at the upper end, since it builds six earlier releases.
+
+The order was suspected, because many rows of `NEEDS` were stale. It was not to blame: in the last run the jobs' CPUs times their seconds, over 32, came to 1,784 s of 1,799. So only holding fewer CPU-seconds could help, and the cluster tests, which hold three quarters of them, had to keep theirs.
+
+These are minutes from a model of the scheduler, which gave four logged runs to within 20 s. It drew each job's time from one of those runs, give or take 6%, 300 times. The shortening of `unit` and the slowing of its guests are my estimates.
+
+| | Releases built: median, worst | A fresh clone: median, worst |
+|---|---|---|
+| As it was | 29.7, 31.0 | 30.8, 32.1 |
+| Only `NEEDS` brought up to date | 29.6, 30.9 | 30.9, 32.3 |
+| That, and five JVMs for the module `tests` in place of three | 28.3, 29.5 | 29.7, 31.0 |
+| That table, and the untimed jobs as guests in the lane of `unit` | 27.7, 28.8 | 27.7, 28.8 |
+| **All three** (4baa0fca) | 26.4 to 26.8, 27.9 | 27.0 to 27.2, 28.2 |
+
+The guests are `ReleasesAgreeIT`, `PlantedBugsIT` and `lint`. Two run at once, on four CPUs each, at nice 10. The other modules keep three JVMs, since their tests use real sockets.
+
+| Not done | Why |
+|---|---|
+| `unit` on four CPUs | It saves about as much as the guests do, but its tests that wait would get half the CPUs |
+| Untimed jobs at idle priority on all CPUs | It would save 3 or 4 minutes more. But they would share caches and the host with tests that time their answers |
+| `OlderReleasesIT` as a guest | It runs labs with real leases |
+| No rehearsal for earlier releases | It would save 300 s of one lane, but their labs would start more slowly than they have been tested to |
+| Building those releases beside the main build | Several runs of Maven would fill one empty cache at once |
+
+As a harder trial, `unit` and its guests ran in a fresh clone on four CPUs in all, which were full for 30 minutes. All 7,158 tests passed or were skipped, and `OlderReleasesIT` then passed on the releases that had been built so.
+
+The lane is now full, so about 26 minutes is the least without shorter cluster tests.
+
+The suite's output now ends with up to 20 lines from each job that failed, since a reader may be shown only its end.
