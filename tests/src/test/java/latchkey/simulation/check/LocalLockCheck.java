@@ -319,7 +319,7 @@ final class LocalLockCheck {
             .mapToLong(Change::firstSentMs)
             .min()
             .orElse(Shell.NEVER);
-    requestsUnder(lock)
+    requestsUnder(lock, judge)
         .filter(
             attempt -> attempt.server().region() == lock.region && attempt.outcome().isDecided())
         .filter(
@@ -328,18 +328,19 @@ final class LocalLockCheck {
         .forEach(attempt -> judge.denied(P15_THE_LOCALLY_LOCKED_ARE_DENIED, attempt, lock));
   }
 
-  private Stream<Attempt<?>> requestsUnder(LockHere lock) {
+  private Stream<Attempt<?>> requestsUnder(LockHere lock, Judge judge) {
     Subject subject = lock.subject;
     var requests = new ArrayList<Attempt<?>>();
     history.keySignIns.stream()
         .filter(it -> it.job().equals(subject.principal()))
         .forEach(it -> requests.add(it.attempt()));
     // Once a mark has settled the lock, a retry gets its first sign-in, which that mark has killed.
+    // The directory answers it, so the mark need not have reached the server.
     var codes = new HashSet<History.Code>();
     history.codeSignIns.stream()
         .sorted(Comparator.comparingLong(it -> it.attempt().beganMs()))
         .filter(it -> it.code().engineer().equals(subject.principal()))
-        .filter(it -> codes.add(it.code()) || !lock.isSettledUpTo(it.attempt().endIndex()))
+        .filter(it -> codes.add(it.code()) || !isSettledByItsEnd(lock, it.attempt(), judge))
         .forEach(it -> requests.add(it.attempt()));
     history.mints.stream()
         .filter(mint -> hits(subject, mint))
@@ -351,6 +352,11 @@ final class LocalLockCheck {
       }
     }
     return requests.stream();
+  }
+
+  private static boolean isSettledByItsEnd(LockHere lock, Attempt<?> attempt, Judge judge) {
+    return lock.isSettledUpTo(
+        Math.max(attempt.endIndex(), judge.truth().newestIndex(attempt.beganMs())));
   }
 
   /** A resend may get the answer that an earlier copy got. */
