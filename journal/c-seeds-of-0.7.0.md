@@ -13,8 +13,10 @@ A model replayed each failing seed, and printed what the witness told its server
 | 840201115, `--moving` | An IOS device swapped addresses with another, moved again, and its shard lost power. A good shell was then `barred` | Known issue 35, whose row now names the old address and a loss of power. No excuse was added |
 | 840200105, `--moving` | A local lock on a device followed it to its home. The checker did not know that a box whose record is removed falls under its network, in another region | The checker was wrong, and is corrected |
 | 840300761, `--draining` | A drained region's host was cut off, so the third region stood in, and its local lock on the user refused a mint. The checker looked only at the server's region and the device's | The same |
+| 840103401 | A server that had stood still for a minute passed on the retry of a sign-in. The directory gave the first answer again, a sign-in that a lock had since killed. The checker allowed that only if the server had the lock's mark | The same: it now asks whether the directory had it |
+| 840202021, `--moving`; 840302671, `--draining` | All three disks of a shard were wiped, and it learnt of that only at a heal. It then ended the tokens that it had minted since, by our reading of `StoreState.allowFor` | Known issue 63 too. A log that began empty has no older tokens to end, but sparing them changes what members decide, so we left it |
 
-In both corrections an admin's lock named the very user or device that was refused, and neither touches a permit.
+A model tester who had not written them read the three corrections. In the first two an admin's lock named the very user or device that was refused. After the third, every mint and login under the dead sign-in is still judged.
 
 ## A lease that served nobody still put changes off
 
