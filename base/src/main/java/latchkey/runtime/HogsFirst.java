@@ -11,6 +11,9 @@ import java.util.function.LongSupplier;
  * call it.
  */
 public final class HogsFirst {
+  /** A steady backlog below this refuses nobody else. */
+  public static final long LEEWAY_MS = Leeway.LONG_MS;
+
   /** A refused hog goes back and forth between servers. */
   private static final long HOG_LASTS_MS = 5000;
 

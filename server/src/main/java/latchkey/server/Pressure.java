@@ -19,12 +19,16 @@ public final class Pressure {
   /** Mints give way first by this much, since a client needs a connection even to be refused. */
   private static final long MINTS_FIRST_MS = 200;
 
+  /** A new server's throttle needs about this long to learn what it carries. */
+  private static final long NEW_FOR_MS = 15_000;
+
   private record News(long regionMs, long heardAtMs) {}
 
   private final Loop loop;
   private final BooleanSupplier portsOpen;
   private final List<LongSupplier> backlogs = new CopyOnWriteArrayList<>();
   private volatile News news = new News(0, 0);
+  private volatile long startingAtMs = Long.MIN_VALUE / 2;
 
   Pressure(Loop loop, BooleanSupplier portsOpen) {
     this.loop = loop;
@@ -63,7 +67,16 @@ public final class Pressure {
 
   /** For mints, of which one job may send most. */
   public HogsFirst mintThrottle(Throttle.Limits limits) {
-    return new HogsFirst(loop, limits, this::regionalMs, this::ownMs);
+    return new HogsFirst(loop, limits, this::forMintsMs, this::ownMs);
+  }
+
+  /**
+   * A restarted server's neighbour has all their devices, and is often a little late for good. The
+   * newcomer would take that for an overload, and its own first few mints for all that fit.
+   */
+  private long forMintsMs() {
+    boolean isNew = loop.monotonicMs() - startingAtMs < NEW_FOR_MS;
+    return isNew && othersMs() < HogsFirst.LEEWAY_MS ? unlessStarting(ownMs()) : regionalMs();
   }
 
   private long regionalMs() {
@@ -76,7 +89,11 @@ public final class Pressure {
   }
 
   void heard(long regionMs) {
-    news = new News(regionMs, loop.monotonicMs());
+    long nowMs = loop.monotonicMs();
+    news = new News(regionMs, nowMs);
+    if (!portsOpen.getAsBoolean()) {
+      startingAtMs = nowMs;
+    }
   }
 
   /** A server that is starting has no CPU to spare. */
