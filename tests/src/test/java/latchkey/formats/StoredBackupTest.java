@@ -29,7 +29,12 @@ class StoredBackupTest {
   private static final String SIXTH_CLUSTER = "1f9790e5435cd2f0";
 
   @ParameterizedTest
-  @CsvSource({"4, 410bcefccddb297d", "5, 19889bb4c026ceac", "6, " + SIXTH_CLUSTER})
+  @CsvSource({
+    "4, 410bcefccddb297d",
+    "5, 19889bb4c026ceac",
+    "6, " + SIXTH_CLUSTER,
+    "7, b44442d9abf55f07"
+  })
   void aBackupOpensWithItsEstateItsSecretsAndItsMarks(int level, String cluster)
       throws IOException {
     Keyring keyring = keyringOf(level);
@@ -67,7 +72,9 @@ class StoredBackupTest {
     "5, audit-of-a-server",
     "5, audit-copies",
     "6, audit-of-a-server",
-    "6, audit-copies"
+    "6, audit-copies",
+    "7, audit-of-a-server",
+    "7, audit-copies"
   })
   void auditFilesGiveARestoreTheirChanges(int level, String kind) throws IOException {
     var sources = new AuditSources(new LaterRecords(new Basis(View.EMPTY), 0));

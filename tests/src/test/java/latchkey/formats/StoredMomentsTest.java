@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StoredMomentsTest {
   private static final String KIND = "moments";
   private static final int FIRST_LEVEL_WITH_MOMENTS = 4;
-  private static final int LAST_RELEASED_LEVEL = 6;
+  private static final int LAST_RELEASED_LEVEL = 7;
 
   /** A server gives these itself, and asks no member. */
   private static final Set<String> NEVER_STORED =
