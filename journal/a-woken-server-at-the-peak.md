@@ -34,3 +34,12 @@ It never closed its port, which a server does only under a twelfth of a CPU, whe
 
 Closing the port for want of a lease would spare those denials. But a device that has a fallback and lists one server would then run every command. And when the witness is in trouble, all servers lose their leases at once, each believing the others well.
 So it still denies. That is known issue 25. A device with `no_fallback` moves on by itself.
+
+## What later runs showed
+
+Four more storms at full scale had all three changes. None denied a good command, though one denied two good Linux look-ups, 0.6 and 0.7 s after the wake (seed 224677780).
+A look-up waits on the loop, and the second judgement at the deadline is only for commands. We did not extend it. A storm at a fiftieth of the scale, on four full CPUs, denied one good command 0.58 s after the wake (seed 259407729), and we kept no log of it.
+
+So we logged each deadline in a run with eight pauses, on the same CPUs. Of 21 commands that reached theirs, 12 had a lease and a cached yes by then, which the fix uses.
+The other nine had a cached yes but **no lease yet**, 108 to 188 ms after the wake. The lease came 0.1 to 0.33 s after it. That run failed with every CPU full throughout.
+Such a server cannot know whether the shell was revoked during its pause, and its device is about to run the command. That stays known issue 24.

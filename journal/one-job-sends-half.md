@@ -90,3 +90,24 @@ The lab was the one above, with one run in each row. The new build lacked the bi
 The new build shut the job out for five seconds before it refused anybody else, where the old one refused both in the same second. But it refused more of the others in all.
 Its overload began five seconds sooner, so we think that the machine was slower then, and the others alone did not fit. Minutes later, nothing overloaded it.
 **The machine's speed varies by more than the range in which this test says anything**, so the design was not merged. It needs alternating runs on a quiet machine.
+
+## A hog gets nothing while others are refused
+
+[A hog's own throttle](bugs/k137-a-throttle-that-estimates-nothing.md#the-fix) kept the least rate, 20 mints a second at each server. In `one-job.json` that was a quarter of all that got in, while the others were refused.
+
+Commit 36235480 has four ways behind a switch. Cells are the others' mints refused in a run of `LoadModel`, as the mean of eight, with short sessions and 1.8 capacities offered.
+The last column is one drill each at scale 0.7, four at once on a host that withheld 3.3 of 32 CPUs: the others' sessions that got no token, of about 3,900.
+
+| The hog is refused at once | Steady CPU | Uneven CPU | The slowest command there, ms | The drill |
+|---|--:|--:|--:|--:|
+| Never, as it was | 672 | 1,093 | 894 | 1,785 |
+| While others have just been refused | 38 | 539 | 894 | 1,053 |
+| While others wait | 0 | 325 | 806 | 1,298 |
+| While the server's own backlog is 250 ms | 0 | 765 | 835 | |
+| That, and the others' leeway never shrinks | 0 | 122 | 1,089 | 891, and a command's p99 of 2.7 s against 1.4 |
+| **While others have just been refused, or wait after the hog has been** (130330e2) | 34 | 481 | 894 | |
+
+The third row is better in the model, but would refuse a busy job in every change of leader, which it can now wait out. The one that we took is never the first to refuse.
+
+**All eight of those drills failed**, at scales 1 and 0.7, on mints that timed out or found no connection. Two cold servers on one CPU carried about 130 sessions a second, and the others alone ask for 255 and 180.
+The compilers took a third of that CPU, and the device threads a fifth. No order of refusals can spare senders who do not fit by themselves.

@@ -71,3 +71,32 @@ We then ran `retransmit-storm` (seed 70812) alone on the machine, with and witho
 Both failed, and neither gave a command a wrong answer. A run between them was stopped, since its build had the change by mistake.
 Each run with the change had less of the machine than each run without, so harm is not proven. But it refused nine and fourteen times as many, and showed no gain, so it is not in the release.
 Our guess, which we did not test, is that a server which is really full ends up with four late threads in place of one.
+
+## Built again, in 0.7.0
+
+A storm on a host that withheld six CPUs showed it again. Commands waited 30 to 60 ms on average, the backlog stood at 200 to 600, and west refused two thirds of its mints.
+That run had no help and refused 207,000, with 749 CPU-seconds withheld. So the 108,392 above, with 314 withheld, may well have been the host's doing.
+
+**`Crew`'s mean does hide such a thread.** We held one of six to a twentieth of a CPU. The others were 35% busy, three more stayed off duty, and commands waited 6 s.
+Calling more threads would not cure that, since the late one keeps its share of the listening sockets.
+
+So a thread again takes new connections from a later one (e1cbd54a). It now waits until that one is 100 ms later than itself, where it was 25, and looks only in turns that sample a request's wait.
+Commit 10de0ba2 has a switch for it. Both tables are from one 32-CPU machine.
+
+| `bench/peak.py`'s load at half the peak, with one thread starved for 8 s | Without | With |
+|---|--:|--:|
+| CPUs withheld | 1.6 | 2.3 |
+| A cached command's p99, ms | 5,922 | 597 |
+| Commands over 2 s | 5,070 | 340 |
+| Requests that went wrong: refused mints, in every example | 10,505 | 6,729 |
+
+**It is no cure.** A connection that a device holds stays with the starved thread, and its wait still holds back mints.
+
+Whole storms differ too much to compare, so one had the help switched on and off every 6 s (seed 224677780, 44 CPU-seconds withheld). These are its spans from 24 s to the server's kill, less the first 1.5 s of each, at west's servers and one of central's.
+
+| | With | Without |
+|---|---|---|
+| Commands in a thousand that took over 300 ms | 0, 0, 0, 0, 0 | 25, 0, 1, 14, 52 |
+| Their mean wait, ms | 23, 23, 36, 28, 20 | 58, 22, 26, 42, 63 |
+
+It did nothing for the survivor after the kill, whose threads were all late.
