@@ -151,6 +151,7 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [A second reading of the last redesigns of 0.7.0](c-second-reading-of-0.7.0s-last-redesigns.md)
 - [The last second readings of 0.7.0](c-the-last-readings-of-0.7.0.md)
 - [K201 to K223, checked again](c-the-bugs-of-plain-use.md)
+- [Upgrades to 0.7.0, by the tests and by hand](c-upgrades-to-0.7.0-by-hand.md)
 - [A second reading of closes and spare names](c-second-reading-of-closes-and-spare-names.md)
 - [A second reading of 0.7.0's later tests](c-second-reading-of-0.7.0s-later-tests.md)
 - [Running the tests in lanes](tests-in-lanes.md)

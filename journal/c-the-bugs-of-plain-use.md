@@ -73,6 +73,32 @@ At 202a621c, with [flat tables](removed-names-as-bytes.md), the third kind ran f
 - A first start failed in its set-up, when an admin's sign-in was refused while the estate was being applied on those two CPUs. The script did not keep the reason.
 - With `--remove`, 5 minutes on crowded CPUs made only 96 changes, and exited 1 as well. That is a warm-up and no measurement. A removed name still costs 100 to 255 bytes for good, so that mode cannot end level.
 
+### The sawtooth, proven
+
+A server of a lab took 244,000 records that all differ. After each 30,000 we counted its live byte arrays, and read the size of its compressed segment on a member's disk.
+
+| Live audit file, MB | 2.4 | 11.8 | 21.3 | 30.8 | 40.2 | 49.7 | 59.2 | 1.6, after its rotation |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Its segment, MB | 0.10 | 0.51 | 0.92 | 1.32 | 1.73 | 2.14 | 2.55 | 0.07 |
+| Byte arrays, MB | 5.23 | 5.66 | 6.06 | 6.48 | 6.97 | 7.40 | 7.81 | 5.26 |
+
+The heap follows the segment, and gives all of it back. So it is no leak, and the soak was wrong to compare two phases of a rotation.
+Its servers now rotate at 4 MiB. The limit, the load and the length are the same, and sixteen times as many files would show a leak for each file. A second model reader found that as strict.
+Comparing like phases would have left only 9 or 18 minutes between the samples, and subtracting the segment would have hidden a fault in it.
+
+At 4c6d7fe3, on two CPUs, it sent 1.67 million commands and 1.76 million records for 6,190 jobs and 7,428 devices. **It exited 0: all 15 heaps were level, and no answer was wrong.**
+
+| Live heap in MB, at minute | 3 | 6 | 9 | 12 | 15 | 18 | 21 | 24 | 27 | 30 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| West's server | 40.5 | 41.2 | 41.8 | 42.4 | 43.2 | 43.6 | 43.8 | 43.8 | 44.2 | 44.2 |
+| East's server | 35.7 | 36.5 | 37.5 | 38.2 | 39.2 | 39.5 | 39.7 | 39.8 | 40.1 | 40.4 |
+| A store member | 37.2 | 36.8 | 37.3 | 37.5 | 37.8 | 38.0 | 38.1 | 38.2 | 38.5 | 38.6 |
+| A directory member | 33.9 | 33.7 | 33.9 | 34.1 | 34.3 | 34.5 | 34.6 | 34.8 | 34.9 | 35.1 |
+
+Every heap still grew by 0.5 to 1.5 MB in the second half, in the same bounded parts as before. No run has been long enough to see those bounds reached.
+
+Four starts ended before the load. In two the script's new wait was at fault. One found [a server that halts](bugs/a-late-thread-halts-a-starting-server.md). In one the admin's sign-in was again refused while the estate was applied, on two CPUs with no start-up caches, and we still lack its reason. The set-up now waits for the servers after each part.
+
 ## The scripts, run again on the later build
 
 Each ran once on four CPUs, most beside a build or unit tests. The build was b4d56d84, or 202a621c where marked with a star.
@@ -102,7 +128,7 @@ Two scripts need more CPUs, and ran once each at 5b25134b on 32 idle ones.
 | K210 | `denial-import-costs-many-servers-their-leases` | Exit 0, with no good command denied | 456 s, beside 2,391 used |
 | K220 | `measure-2-inventory` | A change of one record takes 74 to 114 ms at 450,000 devices, where it took 2 to 4 s. Our own limit of 220 s ended the script in its last step, a start with no snapshots | 16 s, beside 835 |
 
-K204, K209, K213 and K221 to K223 have no script. Their tests are in the first table, and K222's last item, known issue 58, is now fixed. That fix changed only the API's reply, and has no case in the browser.
+K204, K209, K213 and K221 to K223 have no script. Their tests are in the first table, and K222's last item, known issue 58, is now fixed. That fix changed only the API's reply, and got its case in the browser later.
 
 ## Two cluster tests on half their CPUs
 
@@ -110,3 +136,39 @@ K204, K209, K213 and K221 to K223 have no script. Their tests are in the first t
 
 - `DrainIT`'s two tests of a lost region passed. In the third, one good command was permitted after 2.7 s, by a server that had just restarted and opened its port.
 - In `RestoreIT`, two good commands were denied as `no_store`, and eight requests failed, with no fault near them. The examples are from the load's first 12 s, when the test starts several commands beside it. Nothing wrong was permitted. Its lab's logs were not kept, so the cause is not proven.
+
+Neither has been traced further. `RestoreIT`'s report shows stalls of 2 to 8 s in two regions at once, between its seconds 2 and 13, which fits full CPUs and no one process. Both have since passed on the eight CPUs that the suite gives them.
+
+## The closing table
+
+| Must show | Result | Commit | What stands in the way |
+|---|---|---|---|
+| 1. Each script exits 0, and each fix has a test | **Missed for K208.** The table below has the rest | Below | At 2% of a CPU, [a server cannot answer or hang up in time](bugs/k208-a-starved-server-keeps-its-devices.md#the-script-with-two-servers-traced). It is known issue 1 |
+| 2. A soak of 30 minutes ends level | Shown, within 2 MB | 4c6d7fe3 | |
+| 3. A hung disk and a missing library, with users' flags | Shown by `HungDiskIT`, `NoNativeLibrariesIT` and both scripts | 85cbf0c7 | |
+| 4. K205 under default settings | Shown by its script, and [argued for the rest](c-second-reading-of-closes-and-spare-names.md) | 85cbf0c7 | |
+| 5. Each fix to the console has a case in a browser | Shown. `ConsoleIT` now cuts the east off, and reads its time to the ceiling from the west. That case was not run without its fix | 37420741 | |
+
+A model tester ran the scripts at 85cbf0c7, seven at a time on eight CPUs. The CPU withheld was not measured in these runs.
+
+| Bug | Script | Exit | Note |
+|---|---|--:|---|
+| K201 | `crash-distinct-commands-fill-the-servers-heap` | 0 | |
+| K202 | `revocation-hung-disk-stops-the-whole-jvm` | 0 | |
+| K203 | `crash-directory-member-never-catches-up-on-a-thin-link` | 0 | |
+| K205 | `permit-and-secret-known-issues-in-plain-use` | 0 | |
+| K206 | `loss-radius-burst-is-dropped-unseen` | 0 | |
+| K207 | `audit-text-that-is-not-utf-8-is-lost` | 0 | |
+| K208 | `revocation-starved-server-is-silent-to-a-revoked-shell`, with two servers | **1**, 0 | The tester's own, with one server, was last run at 202a621c, and exited **1** |
+| K210 | `denial-import-costs-many-servers-their-leases` | No verdict | Its 104 servers need 32 CPUs, and the load never began. It exited 0 at 5b25134b, and `bulk.py` passed the same case at 792af49d |
+| K211 | `denial-changes-are-late-without-nettys-native-library` | 0 | |
+| K212 | `report-crowds-heal-gives-a-sign-in-name-as-standing` | 0 | |
+| K212 | `report-drill-calls-a-sign-in-name-retired` | **1**, 0, 0 | In the first run all regions were overloaded, and its one case was a denial that timed out, not a misjudged name. That drill also had 3 wrong denials. The others ran alone, the last at 824028a7 |
+| K214 | `overload-role-requests-recompile-every-role` | No verdict | Its set-up got `no_majority` on the shared CPUs, and our time limit ended a run at 824028a7. It exited 0 at 202a621c |
+| K215 | `cost-slower-disk-spaces-out-a-lone-shells-records` | 0 | |
+| K216 | `denial-status-server-misleads-a-radius-balancer`, `denial-readyz-refuses-head` | 0, 0 | |
+| K217 | `denial-one-clash-refuses-a-whole-netbox-export` | 0 | |
+| K218 | `denial-kafka-config-providers-stop-the-server`, `cost-kafka-topic-with-many-partitions` | 0, 0 | |
+| K219 | `denial-from-addresses-misses-an-address-with-more-after-it`, `report-padded-packet-is-blamed-on-the-key` | 0, 0 | |
+| K220 | `measure-2-inventory` | Not run again | Its figures above are from 5b25134b |
+| K204, K209, K213, K221 to K223 | None | | The suite has their tests, which the first table names |

@@ -73,6 +73,8 @@ A refusal advises the standing name, since a spent token's name would be of no u
 
 The simulation's `NameCheck` demanded the plain name on IOS. In a lost region it now takes a token's name too, if no mint has given it before, and `Names` lets no retirement excuse a denial under it. 120 seeds of `--draining` from 960700000 passed.
 
+We also ran `lost-but-cut.json` with five times the marks, six jobs, and most of its load on a few of the west's devices. Without the token's name it had 53 wrong denials, all `barred`, one of them a login. With it there was none in 11,488 cases. Each ran once, on four CPUs.
+
 ## Tests
 
 `DrainTest.aTokenFromAfterALossEndsNoShellOnAnotherPort` and `LoginRightsTest.aPortInDoubtOutlastsAMarkOnATokenForAnotherDevice` both fail with the earlier jar. `DrainTest.aShellThatTookItsPortInALostRegionIsDeniedUnderTheHostsLogin` guards the other side.

@@ -60,3 +60,18 @@ We do not claim that 2% is beyond every design. A server that was compiled ahead
 
 The script with two servers failed one run of three: 38 of 900 commands met silence, while other work shared its CPUs. Its lab's logs were not kept. In the other two the port closed after 1.0 s, and the slowest command reached the second server after 1.2 s.
 The lab's limiter makes a process pay back an overrun, so a limiter that is 60 ms late stops it for 3 s. That would explain the failure, but is not proven. Closing accepted connections from the watching thread would have gained only 0.2 s in those runs, and was not built.
+
+## The script with two servers, traced
+
+At 4c6d7fe3 we starved a fresh server seven times, on two CPUs, while another process sampled its CPU clock. Each trial sent 240 commands.
+
+| Trial | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Commands that met silence | 9 | 3 | 4 | 60 | 3 | 0 | 0 |
+| The first that reached the other server was sent at, s | 0.08 | 0.02 | 0.02 | 0.05 | 0 | 0 | 0 |
+| The longest of the first 14 stops, s | 0.30 | 0.29 | 0.49 | 0.30 | 0.25 | 0.58 | 0.39 |
+
+**Our guess about the limiter was wrong**: no stop came near 3 s. The port also closed in time in every trial, since a command from the first tenth of a second was sent on within its 3 s.
+The silent ones were therefore not in the kernel's queue, which the close resets. We infer that a worker had accepted them, and did not get the CPU to hang up. The process has 2 ms in each tenth of a second, which the watching thread's tries share.
+
+The watching thread could shut those connections itself. It would need their descriptors while the workers close and reuse them, and [such a race](a-late-thread-halts-a-starting-server.md) has just halted servers. It was not built, and known issue 1 has the case.
