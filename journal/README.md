@@ -84,6 +84,7 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [Fewer and fuller entries](fewer-and-fuller-entries.md)
 - [A leader that cannot keep up](a-leader-that-cannot-keep-up.md)
 - [Logins beside 0.6.0, a crowd signing in, and lost leaders](logins-beside-0.6.0.md)
+- [Logins and ten times the peak, against their targets](logins-against-their-targets.md)
 - [Probes for a thousand servers, and a load for ten times the peak](probes-for-a-thousand-servers.md)
 - [One change, and only what it touches](one-change-and-what-it-touches.md)
 - [A start with less to do](a-start-with-less-to-do.md)

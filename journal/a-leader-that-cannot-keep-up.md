@@ -41,6 +41,9 @@ The first run's two elections may account for some of its denials. Neither run p
 With a lighter load, the leader handed over 10.8 s after its loop was starved, and the longest login took 173 ms. We take it that the followers' share on that busy machine was too low until then.
 **The hand-over has not been timed on a quiet machine.** In the one try, the host withheld 12 of 32 CPUs from everybody. Both builds then refused mints, and took up to 4 s over commands.
 
+Later, a lab on three CPUs carried 210 logins a second, and its leader's loop was moved to a fourth with twenty spinners (c348f94c). Of three tries, two handed over, after 3.9 and 3.8 s, and one had not after 9.4 s.
+No answer was wrong or late, and the longest took 1.1 s. A try at the peak was again spoilt by a host that withheld 10 CPUs.
+
 The second thread was forced on for one server at the peak, with 0.1 CPUs withheld. The loop took 0.35 cores, the new thread 0.27 and the members 1.88, with waits of 3.6 and 4.3 ms.
 Another machine had given 0.48, none and 1.55, with 3.6 and 4.0 ms. **So it buys a quarter of the loop for up to 0.3 cores**, which is why a small region does without.
 

@@ -57,7 +57,7 @@ This was run only on a busy machine, on a build of about 24f2c57b. Both systems 
 Latchkey was still compiling, so the last ratio, 7, says most. **Ten is missed**, but this is no quiet machine's figure.
 Ten needs 260 µs of CPU for a login. When full, the server alone takes 180 and the members 125.
 
-## Not run
+## Afterwards
 
-The rehearsal at twice the peak on one machine. `scratch/run2.sh` has it, with the run beside Vault.
-Once, under a host that withheld over 5 CPUs, `peakload.c` itself ended with a corrupted heap. We did not find the cause.
+[A later entry](logins-against-their-targets.md) has Vault on a quiet machine, and twice the peak on one.
+Once, under a host that withheld over 5 CPUs, `peakload.c` itself ended with a corrupted heap. When one thread gave up, OpenSSL freed what the others still used. That is fixed in 0738bf53.

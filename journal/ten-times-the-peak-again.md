@@ -192,7 +192,7 @@ That is 17 for each peak, against 15 at 390 logins for each server, 13 at 530, a
 
 Nine of the 40 servers' machines lost half their CPU or more, in at least two of the samples, which were 5 s apart. **Four machines had 88% of the commands that took over 0.1 s.**
 
-| Machine | Withheld | Commands over 0.1 s | Mints with no answer, outside the server's kill | Good requests denied |
+| Machine | Withheld | Commands over 0.1 s | Mints refused or timed out, outside the server's kill | Good requests denied |
 |---|---|--:|--:|--:|
 | `central-server-7` | About 60% throughout | 279,000 | 969 | 0 |
 | `west-server-0` and `-1` | 63% at 80 s, then about 50% | 148,000 | 1,237 | 4 |
