@@ -34,7 +34,7 @@ The host withheld under 0.05 CPUs, and no answer was wrong.
 | Vault 2.0.1 | 951 | 1,124 | 1,030 |
 | Latchkey over Vault | 8.4 | 8.8 | 8.2 |
 
-The last figure was about 6, at 7,400 to 8,600 against 1,200 to 1,300. So about half of the gain is that Vault was slower on this machine.
+The last figure was about 6, at 7,400 to 8,600 against 1,200 to 1,300. So most of the gain is that Vault was slower on this machine.
 
 ## Twice the peak on one machine
 
