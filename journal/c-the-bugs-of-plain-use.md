@@ -141,7 +141,7 @@ Neither has been traced further. `RestoreIT`'s report shows stalls of 2 to 8 s i
 
 ## The closing table
 
-| Must show | Result | Commit | What stands in the way |
+| Target | Result | Commit | What stands in the way |
 |---|---|---|---|
 | 1. Each script exits 0, and each fix has a test | **Missed for K208.** The table below has the rest | Below | At 2% of a CPU, [a server cannot answer or hang up in time](bugs/k208-a-starved-server-keeps-its-devices.md#the-script-with-two-servers-traced). It is known issue 1 |
 | 2. A soak of 30 minutes ends level | Shown, within 2 MB | 4c6d7fe3 | |
