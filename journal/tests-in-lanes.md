@@ -126,6 +126,9 @@ The guests are `ReleasesAgreeIT`, `PlantedBugsIT` and `lint`. Two run at once, o
 
 As a harder trial, `unit` and its guests ran in a fresh clone on four CPUs in all, which were full for 30 minutes. All 7,158 tests passed or were skipped, and `OlderReleasesIT` then passed on the releases that had been built so.
 
-The lane is now full, so about 26 minutes is the least without shorter cluster tests.
+**The real run, of ee161d0a in a clean tree, passed in 28:03 after a build of 1:55.** That is 29:58 in all, so the 30 minutes are met with nothing to spare, and my aim of 26 was missed. The last clean run before had taken 30:56 without its build. The host withheld about 1% or less in the long jobs.
+
+The model was a minute too hopeful. `unit` took 1,069 s and not 900, at 87% busy, and `ReleasesAgreeIT` outlasted it by 270 s. `UpgradeIT` now starts early, and took 378 s and not 260, in which it also had to wait for 0.6.0's build.
+That lane is nearly full. What is left to gain is in the build, which keeps 15% of the CPUs busy, in the earlier releases' rehearsals, and in shorter cluster tests.
 
 The suite's output now ends with up to 20 lines from each job that failed, since a reader may be shown only its end.
