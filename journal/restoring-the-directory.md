@@ -83,7 +83,7 @@ The feature is f896d74. The last sweep, and the runs with 450,000 devices, are o
 - `RestoreIT` destroys the three disks under a checked load. In its last two runs no token or code worked twice, no saved mark was lost and nothing was wrongly permitted. The checker knows of no restore, so it counts the end of each
   older login as a wrong denial (1,271 and 210 of them). We did not give it an excuse for that. The test judges only what was allowed, and shows directly that new logins work.
 - On real processes we cut east off, locked one job and removed another, destroyed the disks, and restored from east alone. After the heal the west's witness handed both over.
-  We then destroyed every disk, and restored from the first backup and the audit folders. Both still held. [Backups](../docs/backups.md#how-long-it-takes) has the times.
+  We then destroyed every disk, and restored from the first backup and the audit folders. Both still held. [Backups](details-that-left-the-manual.md#from-backups) has the times.
 - Our first try at that last step gave the folder of one store member for each region, and the restore found nothing: that member held no copy of the records. Its report was true, since it said that all after
   the backup was unknown, but the removed job was back. The runbook now asks for every folder that is left.
 - The first report of a replay listed 5,000 new devices that lacked their secrets, and only 50 notes are shown. What the replay has locked or removed now comes first.
