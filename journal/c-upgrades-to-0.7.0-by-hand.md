@@ -10,7 +10,9 @@ A cluster of af8287cc must upgrade under a checked load, and be able to go back 
 | `OlderReleasesIT` | Labs of 2775af4, a548f32, 7e2e881, a7b024c6, f72c6623 and af8287cc | No, they are stopped | No |
 | `ReleasesAgreeIT` | Simulated logs and snapshots of those six | | |
 
-That leaves out the archives, the link and `rehearse`, going back from a stopped upgrade, and two builds from before 2775af4: 5938314 and 450c3bb. We ran those by the manual.
+All three passed in the full suite at ee161d0a.
+
+They leave out the archives, the link and `rehearse`, going back from a stopped upgrade, and two builds from before 2775af4: 5938314 and 450c3bb. We ran those by the manual.
 
 ## From 5938314 and 450c3bb, to 4c6d7fe3
 
