@@ -160,12 +160,28 @@ final class Exchanges {
                 newest,
                 decision,
                 () ->
-                    isRelayed ? client.outOfTime() : MandatoryArguments.atTheDeadline(kept, client),
-                () -> client.seemsGood(kept));
+                    isRelayed
+                        ? client.outOfTime()
+                        : orElse(
+                            () -> MandatoryArguments.atTheDeadline(kept, client),
+                            client::outOfTime),
+                () -> orElse(() -> client.seemsGood(kept), () -> false));
       }
       return decision;
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /**
+   * A deadline judges a request outside its exchange, where a failure would stop the process. The
+   * request's own decision meets the same failure, and reports it.
+   */
+  private static <T> T orElse(Supplier<T> judgement, Supplier<T> denial) {
+    try {
+      return judgement.get();
+    } catch (RuntimeException _) {
+      return denial.get();
     }
   }
 

@@ -203,6 +203,19 @@ class ConnectionTest {
     assertDeniedAfter(100, heldBehindANewerPacket(4000, 100));
   }
 
+  @Test
+  void aWokenServerDeniesWhatItFailsToJudge() {
+    device.failsToJudge = true;
+    var never = new CompletableFuture<AuthorizationReply>();
+    device.decision = () -> never;
+    wire.feed(opening(SHOW, 1, true));
+
+    wire.pause(2850);
+    wire.pass(100);
+
+    assertThat(never).isCompletedWithValue(device.outOfTime());
+  }
+
   @KnownIssue
   @Test
   void aServerWithAHundredthOfACpuDeniesInTime() {

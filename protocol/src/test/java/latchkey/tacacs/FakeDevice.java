@@ -31,6 +31,7 @@ final class FakeDevice implements Clients, Client {
   final CompletableFuture<AccountingReply> disk = new CompletableFuture<>();
   List<byte[]> keys = List.of(KEY);
   boolean seemsGood;
+  boolean failsToJudge;
   List<byte[]> formerKeys = List.of();
   boolean passwordInStart;
   boolean removed;
@@ -61,6 +62,9 @@ final class FakeDevice implements Clients, Client {
 
   @Override
   public boolean seemsGood(Request request) {
+    if (failsToJudge) {
+      throw new IllegalArgumentException("That is no principal's name.");
+    }
     return seemsGood;
   }
 
