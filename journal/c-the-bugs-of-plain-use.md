@@ -164,11 +164,11 @@ A model tester ran the scripts at 85cbf0c7, seven at a time on eight CPUs. The C
 | K211 | `denial-changes-are-late-without-nettys-native-library` | 0 | |
 | K212 | `report-crowds-heal-gives-a-sign-in-name-as-standing` | 0 | |
 | K212 | `report-drill-calls-a-sign-in-name-retired` | **1**, 0, 0 | In the first run all regions were overloaded, and its one case was a denial that timed out, not a misjudged name. That drill also had 3 wrong denials. The others ran alone, the last at 824028a7 |
-| K214 | `overload-role-requests-recompile-every-role` | No verdict | Its set-up got `no_majority` on the shared CPUs, and our time limit ended a run at 824028a7. It exited 0 at 202a621c |
+| K214 | `overload-role-requests-recompile-every-role` | 2, 0 | Its set-up got `no_majority` on the shared CPUs. Alone on eight, at ee161d0a, the p99 was 3.1 ms, as in the control |
 | K215 | `cost-slower-disk-spaces-out-a-lone-shells-records` | 0 | |
 | K216 | `denial-status-server-misleads-a-radius-balancer`, `denial-readyz-refuses-head` | 0, 0 | |
 | K217 | `denial-one-clash-refuses-a-whole-netbox-export` | 0 | |
 | K218 | `denial-kafka-config-providers-stop-the-server`, `cost-kafka-topic-with-many-partitions` | 0, 0 | |
 | K219 | `denial-from-addresses-misses-an-address-with-more-after-it`, `report-padded-packet-is-blamed-on-the-key` | 0, 0 | |
-| K220 | `measure-2-inventory` | Not run again | Its figures above are from 5b25134b |
+| K220 | `measure-2-inventory` | 0 | Alone on eight CPUs, at ee161d0a, a change of one record took 85 to 175 ms at 450,000 devices |
 | K204, K209, K213, K221 to K223 | None | | The suite has their tests, which the first table names |

@@ -36,9 +36,13 @@ We moved the link forward, back and forward again, with three turns each time, a
 | P12, a login within 2 s beside one bad member | 54,553 | **6** |
 
 **So the checker's verdict was a failure.** Six mints and logins took over 2 s or got no decision, all in the west and all during a turn. Four of them also count as unexplained.
-A turn took up to 40 s, with seven JVMs starting on four CPUs, and a compiler shared them in the first. `UpgradeIT` asks for eight. We take that for the cause, but did not repeat the run on more.
+A turn took up to 40 s, with seven JVMs starting on four CPUs, and a compiler shared them in the first. `UpgradeIT` asks for eight.
 
-The commit came one second before the load's end, so only `UpgradeIT` shows load at the new level.
+The commit also came only one second before the load's end.
+
+We ran the same steps and load once more, on eight CPUs and with the archive of ee161d0a. The host withheld 13% of those CPUs. **It passed**, with no violation in 66,353 cases of a wrong permit, 86,803 of a wrong denial and 28,455 of P12.
+The longest gap in a region's answers fell from 4,676 ms to 397, and the load went on for 168 s at the new level. That fits full CPUs as the first run's cause, though the build differed too.
+
 `audit verify` passed on a server's folder, and called its two runs under 0.6.0 unsigned.
 
 ## Level 7's samples
