@@ -151,6 +151,8 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [Seeds of 0.7.0](c-seeds-of-0.7.0.md)
 - [A second reading of the last redesigns of 0.7.0](c-second-reading-of-0.7.0s-last-redesigns.md)
 - [The last second readings of 0.7.0](c-the-last-readings-of-0.7.0.md)
+- [The rest of the sweep for 0.7.0](c-the-rest-of-the-sweep-for-0.7.0.md)
+- [The last check of 0.7.0 from outside](c-the-last-check-of-0.7.0.md)
 - [K201 to K223, checked again](c-the-bugs-of-plain-use.md)
 - [Upgrades to 0.7.0, by the tests and by hand](c-upgrades-to-0.7.0-by-hand.md)
 - [A second reading of closes and spare names](c-second-reading-of-closes-and-spare-names.md)

@@ -1,6 +1,6 @@
 # A sweep of the fault scripts, and fresh seeds, for 0.7.0
 
-A model tester ran the testers' scripts as in [the last sweep](c-a-sweep-of-the-fault-scripts.md), each in a network namespace of its own, on four CPUs. **84 of 328 were run, and 244 were not.**
+A model tester ran the testers' scripts as in [the last sweep](c-a-sweep-of-the-fault-scripts.md), each in a network namespace of its own, on four CPUs. **84 of 328 were run, and 244 were not.** [The rest](c-the-rest-of-the-sweep-for-0.7.0.md) came later.
 
 A lab's 15 JVMs cost about 80 CPU-seconds to start, and a script 150 to 190 in all. Three labs that started together took 140 to 220 s each, where one alone takes 20 to 60 s.
 So the runner began a script only while the CPUs were under 55% busy, which gave about 1.5 a minute. The rest would take 2.7 hours so, or 20 minutes on 32 CPUs.

@@ -16,6 +16,20 @@ A model tester who wrote none of these asked of each whether it is as strict as 
 | The lie for P1 | As strict. It picks a refusal to turn into a permit, since a yes to a resend is no lie. The rule is unchanged |
 | **The excuse for a refused revert** | **Too wide.** Any `conflict` passed while any region had a fault, even a false claim that the record was edited since. Now the refusal must name the silent regions, and each must have had a fault. Two new cases fail under the old excuse |
 
+The narrower excuse had a second reader of its own.
+
+## Changes that were read before they landed
+
+| Change | Judgement |
+|---|---|
+| The busy machine's script starves one server alone, and a change may take 120 s | As strict. The 15 s that it drops was no promise. With the optimizing compiler lowered on purpose, the old form failed 0 of 2 runs and the new 1 of 4, so **neither guards that bug well** |
+| No lease for a server that is ahead of its witness | Too wide as first written, since a good server can be ahead of a restored or slow witness. A seed then failed so. It now bars only a run's first lease |
+| Polls go on beside notices that do not fit | No new way to a lease |
+| A name for each IOS token after a lost region | Stricter on such shells. The checker allows that name for longer than a day, which the excuses now list |
+| The soak rotates audit files at 4 MiB | As strict, with 16 times the rotations |
+| Two more ways in which a local lock explains a refusal | They need a real lock on that very subject, and pass no permit |
+| A retried sign-in is judged by the directory's index | It spares only a retry that gets a dead sign-in. Every use of that is still judged |
+
 ## Three edits to the testers' scripts
 
 | Edit | Judgement |
