@@ -55,7 +55,7 @@ These ran at ee161d0a, on fresh seeds, each on six to ten CPUs of its own, and w
 |---|---|--:|---|--:|
 | `long`, 7412, with the features | 43, with cuts past the ceiling. The CPUs were 47% busy, and the host withheld 17% | 88,784 calls | 0, under 60 rules | 50 of 50 |
 | `features`, 7411 | 32. The CPUs were 30% busy, and 2% was withheld | 30,303 calls | 0, under 60 rules | 50 of 50 |
-| Regions `drain`, 7416 | A drain and an undrain | 26,196 cases | 0 | 18 of 18 |
+| Regions `drain`, 7416 | A drain while three leaders die, and the drained region switched off | 26,196 cases | 0 | 18 of 18 |
 | Regions `sso`, 7414 | Dead leaders, a dead provider, a cut, a loss of power | 34,529 cases | **28**, below | 27 of 27 |
 | Windows | A cut, a dead leader, pauses and restarts | 1,943 checks | 0 | It plants none |
 | Upstreams `region`, 7413 | A cut, a pause, a loss of power | 5,038 lines | 0 | 32 of 32, over these two and the trial of `nodes` |
