@@ -24,6 +24,7 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [Storms of 300 and 1,000 servers](storms-of-300-and-1000-servers.md)
 - [A crowd shares its answers](a-crowd-shares-its-answers.md)
 - [Polls during a fetch](polls-during-a-fetch.md)
+- [Crowds against their targets](crowds-against-their-targets.md)
 - [The baseline](baseline.md)
 - [The consensus library, and what we replaced in it](consensus-library.md)
 - [Who owns a token](token-ownership.md)

@@ -99,4 +99,4 @@ The storm had 200,000 standing marks, a cut from 22 to 85 s and one restart at 3
 The machine computes throughout. The last servers are last because the open ones take two thirds of it: 132 CPU ms a second at first, and 49 after half a minute.
 Starts took about 470 CPU-seconds, and serving meanwhile about 750. **Twenty seconds of the 25 cores that servers can have are 500.**
 
-Not run: the full workload, further seeds, an import with a million marks, and any storm since crowded servers began to warm up before they open. That adds about 150 CPU-seconds to the starts, which may then run into the heal.
+Not run: the full workload, further seeds, an import with a million marks, and any storm since crowded servers began to warm up before they open. That adds about 150 CPU-seconds to the starts, which may then run into the heal. [They were run later](crowds-against-their-targets.md).

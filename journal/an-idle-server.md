@@ -36,7 +36,7 @@ Every other server still asks each shard about every 45 s, which is 330 more, in
 
 The alternative was for shards to report their oldest deposit to the witness, so that nobody asks while all is well. It does nothing for the metrics, which would then need a second mechanism.
 
-With one shard, a server that watches nothing took 12.2 and 12.5 ms after a minute, against 12.9 and 13.0 before. That build had no start-up cache, so call it no change. **Fifteen shards were not run**, and no test reads the metrics of a real region with over four servers.
+With one shard, a server that watches nothing took 12.2 and 12.5 ms after a minute, against 12.9 and 13.0 before. That build had no start-up cache, so call it no change. [Fifteen shards](crowds-against-their-targets.md#an-idle-server-with-15-shards) were run later, and no test reads the metrics of a real region with over four servers.
 
 ## A test that could not fail
 
