@@ -150,6 +150,7 @@ The main decisions are below. Entries on single bugs are in [`bugs/`](bugs), and
 - [The features of 0.7.0 in the independent check](c-features-in-the-independent-check.md)
 - [A sweep of the fault scripts, and fresh seeds, for 0.7.0](c-a-sweep-for-0.7.0.md)
 - [Seeds of 0.7.0](c-seeds-of-0.7.0.md)
+- [Releasing 0.7.0](releasing-0.7.0.md)
 - [A second reading of the last redesigns of 0.7.0](c-second-reading-of-0.7.0s-last-redesigns.md)
 - [The last second readings of 0.7.0](c-the-last-readings-of-0.7.0.md)
 - [The rest of the sweep for 0.7.0](c-the-rest-of-the-sweep-for-0.7.0.md)

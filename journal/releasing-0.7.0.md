@@ -1,0 +1,30 @@
+# Releasing 0.7.0
+
+The release's code is commit 5f56f73e.
+
+| It had to show | Result |
+|---|---|
+| A newcomer finds the way, and can explain the known issues | [A model reader's test](a-second-newcomers-read.md) |
+| A check from outside, after the last fix | [88,784 calls broke no promise, and 50 of 50 planted lies were caught](c-the-last-check-of-0.7.0.md), on ee161d0a. Another of its rounds found the halt below. After that fix, only that round and the suite's own checks ran again |
+| The fault scripts | [288 of 293 exit 0](c-the-rest-of-the-sweep-for-0.7.0.md). Four of the others are known issues, and one needs the whole machine |
+| 15,000 clean seeds | **Missed.** [Eleven still fail](c-seeds-of-0.7.0.md) |
+| The upgrade, the way back, and earlier releases' data | [Shown](c-upgrades-to-0.7.0-by-hand.md) |
+| The suite within 30 minutes in a fresh clone | [Only just](tests-in-lanes.md) |
+| A line and a test for each open bug | Known issues 23 and 74 have no test in the project |
+
+## A server stopped at a name
+
+A model tester paused a server while a device asked about commands as `CORP\rancid`. On waking, the server had to say whether each late request seemed good, and looked for a lock on that name. No principal can have it, so the look-up threw.
+In an exchange that is a denial. But deadlines run outside any exchange, so the failure reached the thread, and the process stopped.
+
+| Option | Judgement |
+|---|---|
+| List it as a known issue, since the suite had already passed | Users of an upstream send such names all day, and a stopped server is silent where denials are owed |
+| Look locks up without checking the name | It fixes this one name, and the next failure there stops the server again |
+| **Deny whatever a deadline fails to judge** | It covers both of a deadline's questions, and can permit nothing |
+
+`crash-woken-server-stops-at-a-name-that-is-no-principals.py` shows it from outside. Running the suite again cost the last half hour of the machine, which the device path's drills would have had.
+
+## What we would do otherwise
+
+Both this halt and the [lease that put changes off](c-seeds-of-0.7.0.md#a-lease-that-served-nobody-still-put-changes-off) were found by cheap checks that we had kept for the end. Seeds at idle priority cost nobody anything, and should run all the time.
