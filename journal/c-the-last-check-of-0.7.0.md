@@ -5,7 +5,7 @@ It found one fault of the product, [a server that stopped](#a-woken-server-stopp
 
 ## The promises, and what records each
 
-The rules are those of the [independent check](../independent-check/README.md). "Regions", "windows" and "upstreams" are the recorded rounds in `faults/`.
+The rules are those of `independent-check/`. "Regions", "windows" and "upstreams" are the recorded rounds in `faults/`.
 
 | Promised by | The promise | Judged by | Not in any record |
 |---|---|---|---|
