@@ -4,12 +4,13 @@ The release's code is commit 5f56f73e.
 
 | It had to show | Result |
 |---|---|
-| A newcomer finds the way, and can explain the known issues | [A model reader's test](a-second-newcomers-read.md) |
+| A newcomer finds the way, and can explain the known issues | [A model reader](a-second-newcomers-read.md) found the three places in two minutes. **The known issues missed:** two of ten were explained rightly, and six in part. Fifteen rows were then rewritten, and no fresh reader has tried them |
 | A check from outside, after the last fix | [88,784 calls broke no promise, and 50 of 50 planted lies were caught](c-the-last-check-of-0.7.0.md), on ee161d0a. Another of its rounds found the halt below. After that fix, only that round and the suite's own checks ran again |
 | The fault scripts | [288 of 293 exit 0](c-the-rest-of-the-sweep-for-0.7.0.md). Four of the others are known issues, and one needs the whole machine |
 | 15,000 clean seeds | **Missed.** [Eleven still fail](c-seeds-of-0.7.0.md) |
 | The upgrade, the way back, and earlier releases' data | [Shown](c-upgrades-to-0.7.0-by-hand.md) |
 | The suite within 30 minutes in a fresh clone | [Only just](tests-in-lanes.md) |
+| The demo and the archive | The demo passed in a fresh clone and from the archive, before the last fixes. The archive's checksum and links hold. Its notices name 57 libraries and their licences, without the licences' texts |
 | A line and a test for each open bug | Known issues 23 and 74 have no test in the project |
 
 ## A server stopped at a name
