@@ -69,6 +69,16 @@ The [shortened storm](a-storm-with-and-without-yielding.md#a-quarter-of-the-cpus
 The example that we printed of each kind of good request lay in the 12 s after the heal. The slowest denial took 3.0 s in a connected region, and 2.6 s after the heal.
 **We do not know whether any of the 164 was a yes.** The checker counts a time-out or a closed port among them, and good probes met 181 of those. But our runner printed only the first twelve kinds of failure, and the history is gone.
 
+So we ran that seed again, with 0.2% withheld, and printed every kind. It failed too, and **no revoked shell got a yes**.
+
+| What failed in the second run of 383512 | Cases |
+|---|--:|
+| Owed denials that met a closed port, or timed out | **2,497**, 6 |
+| Good commands and probes that met a closed port | 3,362 |
+| Good ones denied, and permitted after over 2 s | 94, 49 |
+
+Half were open 38 and 35 s after the two kills, and the last about 79 s after the second. The closed ports that we printed were met 65 to 76 s after it, when 36 to 70 servers had yet to open. That is known issue 2. The slowest denial that did come took 1.3 s in a connected region, and 2.2 s after the heal.
+
 ## An idle server with 15 shards
 
 Sixty crowded servers of a small estate, two minutes after their start, at d11c7c7b on 32 EPYC CPUs with nothing withheld. With 15 shards they took 7.2 to 11.4 CPU ms a second, and the median 8.9.
@@ -80,7 +90,7 @@ We lost the same run's list for one shard. Fourteen servers at e55de097, on four
 |---|---|---|---|---|---|
 | An import and a million marks, with 100 servers on one machine | Thousands of denials | No denial, lost lease or new leader | **Missed.** No denial and no new leader, but 42 lost leases and 47 late answers | e3153372 | [Pauses at a small share of a CPU](#an-import-and-a-million-marks-with-100-servers) |
 | The same with 1,000 on many | | The same | **Missed.** 333 lost leases, and 1,144 to 2,470 denials | dbbcd88d | [One likely cause](polls-during-a-fetch.md) is mended, and shards' stalls of 2 to 3 s in the flood are not traced. Only 300 servers and the import were run since, and lost nothing |
-| `crowd-storm.json` with 300 servers on 32 CPUs | Fails, 81 s | Passes on three seeds, 20 s | **Missed.** Half open after 32 to 45 s, and the last after 70 s or more. One seed failed, and two have no verdict | d11c7c7b | The starts alone need 34 s of the machine |
+| `crowd-storm.json` with 300 servers on 32 CPUs | Fails, 81 s | Passes on three seeds, 20 s | **Missed.** Half open after 32 to 45 s, and the last after 70 s or more. One seed failed twice, and two have no verdict | d11c7c7b | The starts alone need 34 s of the machine |
 | `restart-storm.json` at the peak, with 300 servers of half a core | Fails, 7 and 16 s | Passes, 2 and 5 s | **Missed, and failed.** Half open after 9 to 10 s and the last after 34, or 17 without one starved machine. 19 denials | bc155c99 | [5.7 CPU-seconds for each server](a-crowd-shares-its-answers.md#where-the-time-goes), on machines that are 8% idle |
 | The same with 1,000, and 20,000 marks at the heal | Never run | Passes, with P6 | **Missed, and failed.** 96,501 denials. The heal's marks held within 2.2 s | dbbcd88d | The leader's loop was full. It would now be at [95% by estimate](a-crowd-shares-its-answers.md#the-leaders-loop), and that was not run |
 | A start with 45,000 devices and a million marks | 1.7 to 2.8 CPU-s | Under 1 | **Missed.** 1.45 in a crowd, and 2.6 alone | dbbcd88d | [The JVM's boot, the compiler and the warm-up](storms-of-300-and-1000-servers.md#ten-times-the-data) |
