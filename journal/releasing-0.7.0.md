@@ -26,6 +26,14 @@ In an exchange that is a denial. But deadlines run outside any exchange, so the 
 
 `crash-woken-server-stops-at-a-name-that-is-no-principals.py` shows it from outside. Running the suite again cost the last half hour of the machine, which the device path's drills would have had.
 
+## A record refused during a growth
+
+The suite passed on ee161d0a. On 5f56f73e **`GrowIT` failed**, with no CPU withheld: one of 3,313 accounting records was answered "send it again" after 0.2 s, 1.5 s before the test's first kill. No promise broke.
+
+The server logged `too few machines took them: null`, and that its log worked again 9 ms later. That was 2.4 s after the new shards' members had started. The null says that the last member to answer had taken the batch, yet `Keeper` found that the copies could not suffice and asked nobody else.
+We infer that the growth changed which members count while the batch was under way. That is not proven. The halt's fix touches only authorizations, so we take the fault to be older.
+There was no time to run the suite on a fix, so it is known issue 75, and the test is unchanged.
+
 ## What we would do otherwise
 
 Both this halt and the [lease that put changes off](c-seeds-of-0.7.0.md#a-lease-that-served-nobody-still-put-changes-off) were found by cheap checks that we had kept for the end. Seeds at idle priority cost nobody anything, and should run all the time.
