@@ -34,6 +34,21 @@ The server logged `too few machines took them: null`, and that its log worked ag
 We infer that the growth changed which members count while the batch was under way. That is not proven. The halt's fix touches only authorizations, so we take the fault to be older.
 There was no time to run the suite on a fix, so it is known issue 75, and the test is unchanged.
 
+## Beside the baseline
+
+`bench/peak.py --mix ios --warmup 10 --seconds 8 --no-rest --only latchkey`, alternating, on 32 CPUs that ran nothing else. The baseline refuses the default load's policy. Waits are in ms.
+
+| | 6d4e0a4 | 5f56f73e |
+|---|---|---|
+| CPUs withheld | 0.2, 7.5, 3.6 | 2.4, 1.8, 4.3 |
+| Every answer right and in time | Yes, no, yes | Yes, yes, yes |
+| Cores | 8.0, 7.6, 8.2 | 9.4, 9.5, 9.2 |
+| GB | 4.2, 3.2, 4.5 | 2.4, 2.6, 2.6 |
+| A cached command's p99 | 9.0, 5,399, 104 | 79, 85, 666 |
+| A redemption's p50 | 5.1, 3,923, 27 | 17, 17, 75 |
+
+The waits follow what the host withheld, so no pair is fair. The release takes about a sixth more CPU than the baseline on this load, and less memory. Its packing of audit files, 0.8 cores in other runs, may be much of that. We did not split it.
+
 ## What we would do otherwise
 
 Both this halt and the [lease that put changes off](c-seeds-of-0.7.0.md#a-lease-that-served-nobody-still-put-changes-off) were found by cheap checks that we had kept for the end. Seeds at idle priority cost nobody anything, and should run all the time.
