@@ -37,7 +37,7 @@ So it still denies. That is known issue 25. A device with `no_fallback` moves on
 
 ## What later runs showed
 
-Four more storms at full scale had all three changes. None denied a good command, though one denied two good Linux look-ups, 0.6 and 0.7 s after the wake (seed 224677780).
+[Later storms](the-storms-on-one-machine.md#the-storm-again-and-a-throttle-that-was-wrong) had all three changes. One on a host that withheld up to five CPUs still denied nine good commands (seed 745608438). Another denied two good Linux look-ups, 0.6 and 0.7 s after the wake (seed 224677780).
 A look-up waits on the loop, and the second judgement at the deadline is only for commands. We did not extend it. A storm at a fiftieth of the scale, on four full CPUs, denied one good command 0.58 s after the wake (seed 259407729), and we kept no log of it.
 
 So we logged each deadline in a run with eight pauses, on the same CPUs. Of 21 commands that reached theirs, 12 had a lease and a cached yes by then, which the fix uses.

@@ -68,3 +68,16 @@ With one short line on IOS, a cached command then left about 80 bytes, and its r
 
 Any new estate made each device be found again: a look-up by address, a comparison of records, and a new object that outlived a collection. Estates with the same devices now share an edition, and only a new edition does that.
 With one edit a second, a cached command's p99 was 17 ms against 11.5 with none (334dbf64, one run each, nothing withheld). [It had been](a-policy-before-its-first-request.md#an-edit-of-one-grant) 50 against 12. Other changes came between those runs.
+
+## Replies and polls without garbage
+
+[Our first try](the-device-path-against-its-targets.md#two-faults-of-the-system-calls-without-garbage) made every failed call again. Commit 746b6113 does less. A server's reply needs to know only that its stream broke, so only the drill's load keeps the error of a `send`.
+A failed poll counts as an empty one, and the next asks for its error.
+
+| Bytes on the device threads, at 3,700 commands a second on IOS | Before | After |
+|---|--:|--:|
+| A cached command | 120, of which system calls 51 | 74, of which 4 |
+| Its record | | 111 |
+
+Each is one run of an allocation profiler, and the first had twice the rate. A command leaves its packet's header, which is 32 bytes, and a share of its line's refresh. A record leaves a header too, a receipt of 30, a callback of 16, and 24 inside the metrics library.
+Other threads left more: 91 bytes a command on the loop, and 1,100 a record in the audit log's, whose batches held about one record each at that rate.
