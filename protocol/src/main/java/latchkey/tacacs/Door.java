@@ -50,10 +50,15 @@ final class Door implements Poller.Watcher {
     take(most);
   }
 
+  /** As {@link latchkey.linux.Sockets#accept}, even while it is another thread's. */
+  int accept() {
+    return worker.sockets.accept(listening);
+  }
+
   private void take(int expected) {
     lastTurn = worker.turns;
     for (int taken = 0; taken < expected; taken++) {
-      int fd = worker.sockets.accept(listening);
+      int fd = accept();
       if (fd >= 0) {
         worker.take(fd, worker.sockets.peer());
       } else if (fd != -Linux.ECONNABORTED) {

@@ -48,6 +48,11 @@ final class Worker {
 
   private static final int MAX_SPARE_SOCKETS = 1024;
 
+  /** A thread helps one that is so much later than itself. It is far longer than a collection. */
+  private static final long HELP_FROM_MS = 100;
+
+  private static final int HELP_PER_DOOR = 8;
+
   final Poller poller = new Poller();
   final Sockets sockets = new Sockets();
   final Batch batch = new Batch();
@@ -76,6 +81,7 @@ final class Worker {
 
   long turns;
   private final AtomicLong busyNs = new AtomicLong();
+  private final AtomicLong turnedAtMs = new AtomicLong(monotonicMs());
   private boolean isRefusing;
   private int onDuty;
   private long sampleAtMs = monotonicMs();
@@ -154,6 +160,7 @@ final class Worker {
     long sleptNs = turn();
     long endNs = System.nanoTime();
     busyNs.setOpaque(busyNs() + endNs - startNs - (sleptNs < SHORTEST_SLEEP_NS ? 0 : sleptNs));
+    turnedAtMs.setOpaque(NANOSECONDS.toMillis(endNs));
     crew.review(endNs);
   }
 
@@ -186,7 +193,8 @@ final class Worker {
       return 0;
     }
     turns++;
-    if (poller.pollDescriptors(lateTasks.isEmpty() ? MILLISECONDS.toMicros(sleepMs) : 0)) {
+    boolean maySleep = lateTasks.isEmpty() && longestWaitMs < 0;
+    if (poller.pollDescriptors(maySleep ? MILLISECONDS.toMicros(sleepMs) : 0)) {
       // Or each door, with all who wait at it, would count as one among thousands of busy sockets.
       doors.forEach(Door::takeMost);
     }
@@ -196,6 +204,7 @@ final class Worker {
       backlog.note(longestWaitMs, nowMs);
       sampleAtMs = longestWaitMs < Backlog.PROMPT_MS ? sampledAtMs + SAMPLE_GAP_MS : nowMs;
       longestWaitMs = -1;
+      helpTheLate(nowMs);
     }
     sendLateReplies();
 
@@ -204,6 +213,38 @@ final class Worker {
       sweep();
     }
     return poller.lastSleepNs();
+  }
+
+  /**
+   * Threads do not get equal CPU on a busy machine, and the latest one's backlog holds back a whole
+   * region's mints. See journal/one-late-thread.md.
+   */
+  private void helpTheLate(long nowMs) {
+    if (isRefusing || number >= onDuty) {
+      return;
+    }
+    long farLaterMs = backlog.ms(nowMs) + HELP_FROM_MS;
+    for (int owner = 0; owner < onDuty; owner++) {
+      if (owner != number && staff.get(owner).lateMs(nowMs) >= farLaterMs) {
+        for (int door = owner; door < doors.size(); door += onDuty) {
+          takeFromAnother(doors.get(door));
+        }
+      }
+    }
+    batch.serve();
+  }
+
+  /** One that gets no CPU notes no backlog. An idle one looks the same, but its doors are empty. */
+  private long lateMs(long nowMs) {
+    return Math.max(backlog.ms(nowMs), nowMs - turnedAtMs.getOpaque());
+  }
+
+  /** Any error is for the door's own thread to report. */
+  private void takeFromAnother(Door door) {
+    for (int taken = 0, fd; taken < HELP_PER_DOOR && (fd = door.accept()) >= 0; taken++) {
+      sampleAtMs = sampledAtMs; // It is not as prompt as this thread's own.
+      take(fd, sockets.peer());
+    }
   }
 
   private void sendLateReplies() {

@@ -18,6 +18,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -101,6 +102,44 @@ class TacacsListenerTest {
         socket.close();
       }
     }
+  }
+
+  @Test
+  void aThreadThatGetsNoCpuLeavesItsNewConnectionsToAnother() throws Exception {
+    var sockets = new ArrayList<Socket>();
+    var stuck = new CompletableFuture<Void>();
+    var released = new CompletableFuture<AuthorizationReply>();
+    device.decision =
+        () -> CompletableFuture.completedFuture(stuck.complete(null) ? released.join() : PERMIT);
+    var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (var port = TacacsListener.open(anyPort, device, () -> 4096, 4096, Threads.exactly(2))) {
+      try {
+        // The first keeps its thread. The next 32 must be answered, and the rest wake the other.
+        while (sockets.size() <= 32 || !allHaveReplies(sockets.subList(1, 33))) {
+          sockets.add(new Socket(anyPort.getAddress(), port.port(), ADDRESS, 0));
+          sockets.getLast().getOutputStream().write(opening(SHOW, 1, false));
+          stuck.join();
+          Thread.sleep(sockets.size() <= 32 ? 0 : 50);
+        }
+        for (Socket socket : sockets.subList(1, 33)) {
+          assertThat(lastReply(socket)).isEqualTo(PERMIT);
+        }
+      } finally {
+        released.complete(PERMIT);
+        for (Socket socket : sockets) {
+          socket.close();
+        }
+      }
+    }
+  }
+
+  private static boolean allHaveReplies(List<Socket> sockets) throws IOException {
+    for (Socket socket : sockets) {
+      if (socket.getInputStream().available() == 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Test
