@@ -12,6 +12,9 @@ public final class HogsFirst {
   /** A refused hog goes back and forth between servers. */
   private static final long HOG_LASTS_MS = 5000;
 
+  static final String KNOB = System.getenv().getOrDefault("KNOB", "");
+  private final LongSupplier ownMs;
+  private volatile long othersAtMs = Long.MIN_VALUE / 2;
   private final Loop loop;
   private final Hogs hogs = new Hogs();
   private final Throttle forHogs;
@@ -26,6 +29,7 @@ public final class HogsFirst {
    */
   public HogsFirst(Loop loop, Throttle.Limits limits, LongSupplier backlogMs, LongSupplier ownMs) {
     this.loop = loop;
+    this.ownMs = ownMs;
     forOthers = new Throttle(loop, limits, backlogMs, new Leeway(Leeway.LONG_MS, this::hasAHog));
     LongSupplier hogsBacklogMs =
         () ->
@@ -42,6 +46,14 @@ public final class HogsFirst {
       return forOthers.enter(sender);
     }
     hogAtMs = nowMs;
+    if (KNOB.contains("h") && forOthers.isHoldingAny()) {
+      othersAtMs = nowMs;
+    }
+    if ((KNOB.contains("r") && forOthers.hasJustRefused())
+        || nowMs - othersAtMs < 2000
+        || (KNOB.contains("o") && ownMs.getAsLong() >= 250)) {
+      return CompletableFuture.completedFuture(false);
+    }
     return forHogs.enter(sender);
   }
 

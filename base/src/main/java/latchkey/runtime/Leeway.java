@@ -60,6 +60,9 @@ final class Leeway {
    */
   boolean covers(long backlogMs, double backlogGain, double demandPerS, boolean isUsual) {
     double leftMs = wholeMs * (1 - refusedPerS / (1 + demandPerS) / GONE_AT_SHARE);
+    if (HogsFirst.KNOB.contains("l") && besideAHog.getAsBoolean()) {
+      return backlogMs < wholeMs;
+    }
     return (isUsual || ageMs < NEW_FOR_MS || besideAHog.getAsBoolean())
         && backlogMs + Math.min(backlogGain, 1) * FORESIGHT_MS < leftMs;
   }

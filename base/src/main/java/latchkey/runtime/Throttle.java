@@ -104,6 +104,10 @@ public final class Throttle {
     return turn;
   }
 
+  synchronized boolean hasJustRefused() {
+    return loop.monotonicMs() - refusedAtMs < 3000;
+  }
+
   synchronized boolean isHoldingAny() {
     return !queue.isEmpty();
   }
