@@ -3,21 +3,29 @@
 
 It runs the drill import.json, and counts the leases that were lost and the leaders that changed
 under its load. It also says which threads had the CPU, and what each lapsed server was doing.
+The drill probes each batch of its flood, and saves only about a thousand marks a second. So writers
+beside it save the whole count, as fast as the cluster takes it.
 100 servers need 32 idle CPUs.
 """
 
 import argparse
+import http.client
 import json
 import os
+import random
 import re
 import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import lapses
+import logins
 from crowd import ROOT, use_of
+
+WRITERS = 4
 
 
 def workload(options: argparse.Namespace) -> dict:
@@ -35,6 +43,33 @@ def workload(options: argparse.Namespace) -> dict:
 def processes(lab: Path, pattern: str) -> list[Path]:
     files = sorted(lab.glob(f"control/{pattern}.pid.json"))
     return [Path("/proc", str(json.loads(file.read_text())["number"])) for file in files]
+
+
+def write_marks(folder: Path, count: int, from_s: float, until_s: float) -> str:
+    """At the other regions' servers. Times count from this call."""
+    began = time.monotonic()
+    lab = json.loads((folder / "lab.json").read_text())
+    servers = [it for region in lab["regions"][1:] for it in region["servers"]]
+    apis = [logins.Api(lab, it) for it in servers]
+    batch, failures = logins.MARKS_PER_REQUEST, []
+    time.sleep(from_s)
+    admin = apis[0].sign_in(lab["admin_key"])
+
+    def write(number: int) -> int:
+        while time.monotonic() - began < until_s:
+            try:
+                api = apis[number % len(apis)]
+                logins.revoke_unused(api, admin, batch, lab["jobs"], lab["devices"], random)
+                return batch
+            except (OSError, RuntimeError, http.client.HTTPException) as failure:
+                failures.append(str(failure)[:90])
+                time.sleep(1)
+        return 0
+
+    with ThreadPoolExecutor(WRITERS) as pool:
+        saved = sum(pool.map(write, range(count // batch)))
+    took_s = time.monotonic() - began - from_s
+    return f"writers saved {saved} marks in {took_s:.0f} s; {len(failures)} failed {failures[:1]}"
 
 
 def watch(lab: Path, seconds: float) -> list[str]:
@@ -95,7 +130,13 @@ def main() -> None:
             assert run.stdout is not None
             if not any(line.startswith("Running") for line in run.stdout):
                 sys.exit("the load did not begin")
-            lines = watch(lab, drill["duration_s"])
+            with ThreadPoolExecutor() as pool:
+                writes = [
+                    pool.submit(write_marks, lab, it["count"], it["at_s"], drill["duration_s"] - 5)
+                    for it in drill["faults"]
+                    if it["do"] == "mark_flood"
+                ]
+                lines = watch(lab, drill["duration_s"]) + [it.result() for it in writes]
             faults = re.findall(r"IMPORT west \S+s", run.stdout.read())
         print(*faults[:1], *lines, *summary(json.loads(report.read_text())), sep="\n")
 
