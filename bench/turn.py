@@ -36,6 +36,10 @@ def storm(seed, servers=300, scale=1, full=False):
     return out + "\n".join([rows[1], *table[-44:-6][::2], *[r for r in rows[2:] if r not in table][:9]]) + "\n"
 def crowd(args):
     o, t = sh("python3 bench/crowd.py " + args + " 2>&1 | tail -n 45 | cut -c1-110 | tr -s ' '", 190); return t + o[-1500:]
+def idle():
+    a = "python3 bench/crowd.py --servers 14 --marks 0 --rest 30 --threads 5 --shards"
+    o, t = sh(f"sh -c '(taskset -c 0-7 {a} 1 >/tmp/i1 2>/tmp/e1 & taskset -c 8-31 {a} 15 >/tmp/i15 2>/tmp/e15; wait)'", 215)
+    return t + "".join(re.sub(" +", " ", Path(f"/tmp/i{n}").read_text() or Path(f"/tmp/e{n}").read_text()[-700:]) + "==\n" for n in (1, 15))
 def bulk(args):
     o, t = sh("python3 bench/bulk.py " + args, 400); return t + o[-1900:]
 n = len(list(D.glob("n*"))); (D / f"n{n}").touch(); steps = sys.argv[1:]
