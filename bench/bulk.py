@@ -46,11 +46,13 @@ def processes(lab: Path, pattern: str) -> list[Path]:
 
 
 def write_marks(folder: Path, count: int, from_s: float, until_s: float) -> str:
-    """At the other regions' servers. Times count from this call."""
+    """At the other regions' servers. Times count from this call. The tokens' owners are not the
+    drill's, since any mark retires its owner's plain name, and the checker knows only its own."""
     began = time.monotonic()
     lab = json.loads((folder / "lab.json").read_text())
     servers = [it for region in lab["regions"][1:] for it in region["servers"]]
     apis = [logins.Api(lab, it) for it in servers]
+    owners = [{"name": f"absent-{number}"} for number in range(len(lab["jobs"]))]
     batch, failures = logins.MARKS_PER_REQUEST, []
     time.sleep(from_s)
     admin = apis[0].sign_in(lab["admin_key"])
@@ -59,7 +61,7 @@ def write_marks(folder: Path, count: int, from_s: float, until_s: float) -> str:
         while time.monotonic() - began < until_s:
             try:
                 api = apis[number % len(apis)]
-                logins.revoke_unused(api, admin, batch, lab["jobs"], lab["devices"], random)
+                logins.revoke_unused(api, admin, batch, owners, lab["devices"], random)
                 return batch
             except (OSError, RuntimeError, http.client.HTTPException) as failure:
                 failures.append(str(failure)[:90])

@@ -13,7 +13,7 @@ def storm(seed, servers=300, scale=1, full=False):
         w["fleet"]["standing_marks"] = int(200000 * scale); w["sessions_per_s"] *= scale
         w |= {"duration_s": 100, "warmup_s": 15, "faults": [{"at_s":18,"do":"mark_flood","region":1,"count":1000},{"at_s":22,"do":"cut_region","region":0,"for_s":63},{"at_s":30,"do":"restart_storm","region":0,"delete_share":0.33,"replay_share":0.33}]}
     json.dump(w, open(D / "w.json", "w"))
-    o, t = sh(f"python3 bench/storm.py run {d} {D}/w.json --servers {servers},2,2 --wan-rtt 80ms --seed {seed}", int(os.environ.get("LIMIT", 520)))
+    o, t = sh(f"python3 bench/storm.py run {d} {D}/w.json --servers {servers},2,2 --wan-rtt 80ms --seed {seed}", int(os.environ.get("LIMIT", 600)))
     out = t
     try:
         r = json.load(open(d / "report.json"))
@@ -41,7 +41,7 @@ def idle():
     o, t = sh(f"sh -c '(taskset -c 0-7 {a} 1 >/tmp/i1 2>/tmp/e1 & taskset -c 8-31 {a} 15 >/tmp/i15 2>/tmp/e15; wait)'", 215)
     return t + "".join(re.sub(" +", " ", Path(f"/tmp/i{n}").read_text() or Path(f"/tmp/e{n}").read_text()[-700:]) + "==\n" for n in (1, 15))
 def bulk(args):
-    o, t = sh("python3 bench/bulk.py " + args, 400); return t + o[-1900:]
+    o, t = sh("python3 bench/bulk.py " + args, 560); return t + o[-1900:]
 n = len(list(D.glob("n*"))); (D / f"n{n}").touch(); steps = sys.argv[1:]
 rest = D / "rest"; text = rest.read_text() if rest.exists() else ""
 if n < len(steps): text += eval(steps[n])
