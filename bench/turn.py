@@ -29,20 +29,30 @@ def storm(seed, servers=300, scale=1, full=False):
                 c[l[14:18], f.name[:7], next(filter(None, m.groups()))] += 1
             if "has started" in l and "west-server" in f.name: c[l[14:18], "", "up"] += 1
     out += "; ".join(f"{' '.join(k)} {v}" for k, v in sorted(c.items()) if v > 2 or "west-st" in k) + "\n"
+    curve = opens(d)
     rows = re.sub(" +", " ", sh(f"python3 bench/storm.py show {d}", 30)[0]).splitlines()
     subprocess.run(f"./latchkey lab down --dir {d}/lab; rm -rf {d}", shell=True, capture_output=True)
     rows = [re.sub(r"(\.\d)\d", r"\1", r) for r in rows]
     table = [r for r in rows if re.match(r" \d+ \d+ ", r)]
-    return out + "\n".join([rows[1], *table[-44:-6][::2], *[r for r in rows[2:] if r not in table][:9]]) + "\n"
+    opened = [int(r.split()[1]) for r in table]
+    kill = next((i for i in range(1, len(table)) if opened[i] < opened[i - 1] - 50), 1)
+    return out + curve + "\n".join([*rows[1:2], *table[kill - 1 : kill + 27 : 2], *[r for r in rows[2:] if r not in table][:9]]) + "\n"
+def opens(d):
+    try:
+        c = [(s["at"], sum(p["open"] for p in s["processes"].values())) for s in map(json.loads, open(d / "samples.jsonl"))]
+        k = next(i for i in range(1, len(c)) if c[i][1] < c[i - 1][1] - 50)
+        return "open " + " ".join(f"{t - c[k - 1][0]:.0f}:{n}" for t, n in c[k:] [:120:2] if t - c[k - 1][0] < 125) + "\n"
+    except Exception as e:
+        return repr(e) + "\n"
 def crowd(args):
     o, t = sh("python3 bench/crowd.py " + args + " 2>&1 | tail -n 45 | cut -c1-110 | tr -s ' '", 190); return t + o[-1500:]
 def idle():
-    a = "python3 bench/crowd.py --servers 14 --marks 0 --rest 30 --threads 5 --shards"
-    o, t = sh(f"sh -c '(taskset -c 0-7 {a} 1 >/tmp/i1 2>/tmp/e1 & taskset -c 8-31 {a} 15 >/tmp/i15 2>/tmp/e15; wait)'", 215)
-    return t + "".join(re.sub(" +", " ", Path(f"/tmp/i{n}").read_text() or Path(f"/tmp/e{n}").read_text()[-700:]) + "==\n" for n in (1, 15))
+    o, t = sh("python3 bench/idle.py 2>&1 | cut -c1-420 | tail -n 12", 560); return t + o
 def bulk(args):
     o, t = sh("python3 bench/bulk.py " + args, 560); return t + o[-1900:]
 n = len(list(D.glob("n*"))); (D / f"n{n}").touch(); steps = sys.argv[1:]
 rest = D / "rest"; text = rest.read_text() if rest.exists() else ""
-if n < len(steps): text += eval(steps[n])
+if n < len(steps): 
+    try: text += f"## {steps[n]}\n" + eval(steps[n])
+    except Exception as e: text += repr(e)
 print(text[:1950]); rest.write_text(text[1950:])
