@@ -13,19 +13,27 @@ def storm(seed, servers=300, scale=1, full=False):
         w["fleet"]["standing_marks"] = int(200000 * scale); w["sessions_per_s"] *= scale
         w |= {"duration_s": 100, "warmup_s": 15, "faults": [{"at_s":18,"do":"mark_flood","region":1,"count":1000},{"at_s":22,"do":"cut_region","region":0,"for_s":63},{"at_s":30,"do":"restart_storm","region":0,"delete_share":0.33,"replay_share":0.33}]}
     json.dump(w, open(D / "w.json", "w"))
-    o, t = sh(f"python3 bench/storm.py run {d} {D}/w.json --servers {servers},2,2 --wan-rtt 80ms --seed {seed}", int(os.environ.get("LIMIT", 600)))
+    o, t = sh(f"python3 bench/storm.py run {d} {D}/w.json --servers {servers},2,2 --wan-rtt 80ms --seed {seed}", int(os.environ.get("LIMIT", 800)))
     out = t
     try:
         r = json.load(open(d / "report.json"))
         out += f"{r['verdict']} { {k:v for k,v in r['violations'].items() if v} }\n"
-        out += "".join(f"{i['cases']} {i['check']}: {i['what'][:90]} {json.dumps({k:v for k,v in i.items() if k not in ('cases','check','what')})[:260]}\n" for i in r["symptoms"][:12])
-        out += "".join(re.sub(" +", " ", l) + "\n" for l in o.splitlines() if re.match(r"  (authorize|account|redeem|mint|to deny|from |gap )", l))
+        out += str({k: v for k, v in r.items() if "wrong" in k or "deny" in k}) + "\n"
+        out += "".join(f"{i['cases']} {i['check']}: {i['what'][:100]}\n" for i in r["symptoms"])
+        for i in r["symptoms"]:
+            if i["check"] in ("wrong_permit", "P9", "P8"):
+                out += f"* {i['check']} {i['what'][:50]}\n"
+                if "YES" in i["what"] or "half" in i["what"]:
+                    out += json.dumps(i["examples"][:3])[:3000] + "\n"
+                else:
+                    out += "".join(e[0][:110] + "\n" for e in i["examples"][:2])
+        out += "".join(re.sub(" +", " ", l) + "\n" for l in o.splitlines() if re.match(r"  (to deny|from |gap )", l))
     except Exception as e:
         out += repr(e) + o[-900:]
     c = collections.Counter()
     for f in d.glob("lab/logs/*.log"):
         for l in f.read_text(errors="replace").splitlines():
-            if m := re.search(r"no lease.*refuses\. (.{18})|(leads in term)|(loop has been stuck)|(starved of CPU)|(OutOfMem)", l):
+            if m := re.search(r"no lease.*refuses\. (.{18})|(leads in term)|(loop has been stuck)|(starved of CPU)|(clos.. its .{12})|(OutOfMem)", l):
                 c[l[14:18], f.name[:7], next(filter(None, m.groups()))] += 1
             if "has started" in l and "west-server" in f.name: c[l[14:18], "", "up"] += 1
     out += "; ".join(f"{' '.join(k)} {v}" for k, v in sorted(c.items()) if v > 2 or "west-st" in k) + "\n"
