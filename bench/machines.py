@@ -11,8 +11,10 @@ The folder of --kit holds layout.json, the workloads, and what "pack" writes the
 """
 
 import argparse
+import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -169,16 +171,21 @@ class Machine:
         print((self.work / "load.log").read_text()[-400:], end="")
 
     def go(self, start: str, *faults: str) -> None:
-        """Starts the load at a Unix time. A fault is SECOND,FOR,kill,ID or SECOND,power_loss,REGION."""
+        """Starts the load at a Unix time, or in +SECONDS by machine 0's clock. A fault is
+        SECOND,FOR,kill,ID or SECOND,power_loss,REGION. A shard's ID stands for its leader."""
+        if start.startswith("+"):
+            start = self.agree_on_start(float(start))
         with open(self.work / "start", "a") as out:
             print(start, file=out)
         (self.work / "files/faults").write_text("")
         for fault in faults:
             second, *length, action, subject = fault.split(",")
-            names = [name for name in self.names if subject in (name, name.split("-")[0])]
+            names = [name for name in self.names if f"{name}-".startswith(f"{subject}-")]
             if not names:
                 continue
             time.sleep(max(0, float(start) + float(second) - time.time()))
+            if action == "kill" and subject not in names and not self.leads(names[0]):
+                continue
             begin = time.time()
             if action == "kill":
                 self.kill(names)
@@ -226,6 +233,22 @@ class Machine:
         faults = self.work / "files/faults"
         if faults.exists() and faults.read_text():
             self.note(undo=undo, undone=time.time())
+
+    def agree_on_start(self, wait_s: float) -> str:
+        """A time that is passed to each machine by hand is easily missed."""
+        if self.number == 0:
+            (self.work / "files/start").write_text(str(time.time() + wait_s))
+        for _ in range(600):
+            with contextlib.suppress(OSError, ValueError):
+                start = self.copy(0, "start", "agreed").read_text()
+                if float(start) > time.time():
+                    return start
+            time.sleep(0.2)
+        raise TimeoutError("machine 0 set no start")
+
+    def leads(self, name: str) -> bool:
+        log = (self.work / f"{name}.log").read_text()
+        return re.findall(rf"{name} (leads|follows|stops leading)", log)[-1:] == ["leads"]
 
     def unpack(self, name: str) -> None:
         subprocess.run(["tar", "-xf", self.kit / f"{name}.tar.zst"], cwd=self.work, check=True)

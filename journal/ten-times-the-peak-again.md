@@ -133,3 +133,10 @@ The first row is the cold half minute, with its compiling.
 - A pass needs machines that keep their cores, or a network that can carry the load from other machines.
 
 These three runs took 245 core-hours.
+
+## A run that can be judged
+
+**The question.** No run of `tenfold` has had a verdict, and none has searched the audit log. With enough slack that the load stays on time, does the checker pass it, P13 included?
+
+We had 70 core-hours. The last layout had 814 cores, and a run holds its machines for about seven minutes, so it would cost over 110 with the staging. It would also go unjudged again.
+Its worst hosts gave a machine 2.8 cores, where a server and its load wanted 3.3 and more for 390 logins a second. So each machine now gets 300, and **four times the peak** is the most that fits: 424 cores, for about 63 core-hours.
