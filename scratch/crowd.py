@@ -52,7 +52,7 @@ with contextlib.ExitStack() as stack:
     members = [it['id'] for it in lab['regions'][0]['stores']]
     def starve(secs):
         start = time.monotonic(); old = failover.newest_leader(a, members); cpu = peak.CPUS.cluster[-1]
-        loop = int(tasks(old[1], 'loop')[0].name)
+        loop = int(tasks(old[1], 'loop.*')[0].name)
         spin = [subprocess.Popen(peak.pinned([cpu], 'sh', '-c', 'while :; do :; done'), start_new_session=True) for _ in range(6)]
         time.sleep(0.5); os.sched_setaffinity(loop, [cpu]); t = time.monotonic()
         while failover.newest_leader(a, members) == old and time.monotonic() < start + secs - 2: time.sleep(0.01)
