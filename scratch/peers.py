@@ -4,7 +4,7 @@ import contextlib, json, os, subprocess, sys, tempfile, time
 from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / 'bench'))
 import peers
-mine = sorted(os.sched_getaffinity(0)); big = len(mine) > 16; os.sched_setaffinity(0, mine[12 if big else 3:])
+mine = sorted(os.sched_getaffinity(0)); big = len(mine) > 16; os.sched_setaffinity(0, mine[12 * big:])
 stolen = lambda: int(Path('/proc/stat').read_text().split()[8]) / 100
 with contextlib.ExitStack() as stack:
     folders = {it: Path(stack.enter_context(tempfile.TemporaryDirectory())) for it in ('vault', 'etcd', 'latchkey')}
