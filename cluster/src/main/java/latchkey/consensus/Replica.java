@@ -8,12 +8,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import latchkey.consensus.Offers.Offer;
 import latchkey.model.Decision;
 import latchkey.model.Refusal;
 import latchkey.model.Refused;
@@ -49,33 +49,14 @@ public final class Replica<C> implements ReplicatedLog.Listener {
    */
   private record Entry(int level, long run, long batch, long timeMs, List<byte[]> commands) {}
 
-  /**
-   * With no command, a barrier.
-   *
-   * @param plain the command itself, if it need not be decoded again
-   */
-  private record Offered<C>(
-      byte @Nullable [] command,
-      @Nullable C plain,
-      int level,
-      CompletableFuture<Decision> result) {}
-
   /** It has one of the two. */
   private record Outcome(@Nullable Decision decision, @Nullable Refused refused) {}
 
-  private record Batch<C>(long appendedAtMs, List<Offered<C>> offers) {}
+  private record Batch<C>(long appendedAtMs, List<Offer<C>> offers) {}
 
   private static final Codec<Entry> ENTRIES = Codec.of(Entry.class);
-  private static final int ENTRY_BYTES = 512 << 10;
-
-  /** Where a sync takes this long, a backlog clears sooner in larger entries. */
-  private static final long SLOW_SYNC_MS = 100;
-
-  private static final int ENTRY_BYTES_ON_A_SLOW_DISK = 4 << 20;
   private static final long BEHIND_MS = 3000;
   private static final long COMPANY_WAIT_MS = 200;
-  private static final int MAX_QUEUED = 20_000;
-  private static final int MAX_QUEUED_BYTES = 16 << 20;
 
   private final Loop loop;
   private final ReplicatedLog log;
@@ -86,7 +67,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   private final long run;
   private final GroupClock clock;
   private final Gate lead;
-  private final Deque<Offered<C>> queue = new ArrayDeque<>();
+  private final Offers<C> queue = new Offers<>();
   private final Map<Long, Batch<C>> inFlight = new LinkedHashMap<>();
   private final Slowest commits = new Slowest(MemberStatus.WINDOW_MS);
 
@@ -99,7 +80,6 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   private Loop.Timer companyTimer = () -> {};
   private long appliedAtMs;
   private long timeMs;
-  private long queuedBytes;
   private long lastBatch;
   private long ledAtMs = Long.MIN_VALUE / 2;
   private boolean flushDue;
@@ -180,7 +160,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     C plain = level == Level.NEWEST && machine.isPlain(command) ? command : null;
     try {
       return isLeader()
-          ? offer(commands.encode(command, level), plain, level)
+          ? offer(commands.encode(command, level), plain, level, machine.urgencyOf(command))
           : failedFuture(new NotLeaderException());
     } catch (AboveLevelException _) {
       // The sender has seen a commit that has yet to reach this group. It will ask again.
@@ -205,12 +185,17 @@ public final class Replica<C> implements ReplicatedLog.Listener {
    * call, and holds everything that was committed before it.
    */
   public CompletableFuture<Decision> barrier() {
-    return isLeader() ? offer(null, null, machine.level()) : failedFuture(new NotLeaderException());
+    return isLeader() ? offerABarrier() : failedFuture(new NotLeaderException());
   }
 
   /** Whether it leads, and its entries have lately been committed within this time. */
   public boolean commitsWithin(long limitMs) {
     return isLeader() && slowestCommitMs() < limitMs;
+  }
+
+  /** See {@link Offers#surplusWaitMs}. */
+  public long surplusWaitMs() {
+    return queue.surplusWaitMs(loop.monotonicMs());
   }
 
   CompletableFuture<Boolean> awaitLead(long timeoutMs) {
@@ -278,8 +263,9 @@ public final class Replica<C> implements ReplicatedLog.Listener {
 
   /** Nobody hears an answer until the whole entry is applied. */
   private void applyOwn(Batch<C> batch) {
+    long beganAtMs = loop.monotonicMs();
     var results = new ArrayDeque<Outcome>(batch.offers().size());
-    for (Offered<C> offered : batch.offers()) {
+    for (Offer<C> offered : batch.offers()) {
       byte[] bytes = offered.command();
       C plain = offered.plain();
       results.add(
@@ -290,7 +276,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     servingReign = reign;
     ledAtMs = batch.appendedAtMs();
     commits.add(batch.appendedAtMs(), loop.monotonicMs());
-    for (Offered<C> offered : batch.offers()) {
+    for (Offer<C> offered : batch.offers()) {
       Outcome result = results.remove();
       if (result.refused() != null) {
         offered.result().completeExceptionally(result.refused());
@@ -298,6 +284,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
         offered.result().complete(result.decision());
       }
     }
+    queue.applied(batch.offers(), loop.monotonicMs() - beganAtMs);
     flushSoon();
   }
 
@@ -321,12 +308,10 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   public void leading(boolean leading) {
     elected = leading;
     reign++;
-    var dropped = new ArrayList<Offered<C>>();
+    var dropped = new ArrayList<Offer<C>>();
     inFlight.values().forEach(batch -> dropped.addAll(batch.offers()));
-    dropped.addAll(queue);
+    dropped.addAll(queue.takeAll());
     inFlight.clear();
-    queue.clear();
-    queuedBytes = 0;
     fail(dropped);
     tick();
     onProgress.run();
@@ -372,19 +357,22 @@ public final class Replica<C> implements ReplicatedLog.Listener {
   private void tick() {
     boolean due = !isLeader() || loop.monotonicMs() - times.lastAtMs() >= pace.tickMs();
     if (elected && clock.isKnown() && due && queue.isEmpty() && inFlight.isEmpty()) {
-      offer(null, null, machine.level());
+      offerABarrier();
     }
   }
 
+  private CompletableFuture<Decision> offerABarrier() {
+    return offer(null, null, machine.level(), Urgency.AT_ONCE);
+  }
+
   private CompletableFuture<Decision> offer(
-      byte @Nullable [] command, @Nullable C plain, int level) {
-    if (command != null && (queue.size() >= MAX_QUEUED || queuedBytes >= MAX_QUEUED_BYTES)) {
+      byte @Nullable [] command, @Nullable C plain, int level, Urgency urgency) {
+    releaseCompany();
+    var offered =
+        new Offer<>(command, plain, level, urgency, loop.monotonicMs(), new CompletableFuture<>());
+    if (!queue.add(offered)) {
       return failedFuture(new Refused(Refusal.OVERLOADED));
     }
-    releaseCompany();
-    var offered = new Offered<>(command, plain, level, new CompletableFuture<>());
-    queue.add(offered);
-    queuedBytes += command == null ? 0 : command.length;
     flushSoon();
     return offered.result();
   }
@@ -404,7 +392,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
       return;
     }
     long waitMs = times.nextAtMs(!inFlight.isEmpty()) - loop.monotonicMs();
-    if (waitMs <= 0 || queuedBytes >= ENTRY_BYTES) {
+    if (waitMs <= 0 || queue.bytes() >= Offers.ENTRY_BYTES) {
       flushDue = true;
       loop.execute(this::flush);
     } else if (!spacingAwaited) {
@@ -418,29 +406,19 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     }
   }
 
-  private boolean hasRoomAfter(long bytes) {
-    return bytes < ENTRY_BYTES
-        || (bytes < ENTRY_BYTES_ON_A_SLOW_DISK && slowestSyncMs() >= SLOW_SYNC_MS);
-  }
-
   private void flush() {
     flushDue = false;
     if (queue.isEmpty()) {
       return;
     }
-    var batch = new ArrayList<Offered<C>>();
-    var encoded = new ArrayList<byte[]>();
-    long bytes = 0;
-    int level = queue.element().level();
-    while (!queue.isEmpty() && queue.element().level() == level && hasRoomAfter(bytes)) {
-      Offered<C> next = queue.remove();
-      batch.add(next);
-      if (next.command() != null) {
-        encoded.add(next.command());
-        bytes += next.command().length;
+    List<Offer<C>> batch = queue.takeAnEntry(slowestSyncMs());
+    int level = batch.getFirst().level();
+    var encoded = new ArrayList<byte[]>(batch.size());
+    for (Offer<C> offer : batch) {
+      if (offer.command() != null) {
+        encoded.add(offer.command());
       }
     }
-    queuedBytes -= bytes;
     long number = ++lastBatch;
     times.appended(loop.monotonicMs());
     inFlight.put(number, new Batch<>(times.lastAtMs(), batch));
@@ -455,7 +433,7 @@ public final class Replica<C> implements ReplicatedLog.Listener {
     flushSoon();
   }
 
-  private void fail(List<Offered<C>> offers) {
+  private void fail(List<Offer<C>> offers) {
     offers.forEach(offered -> offered.result().completeExceptionally(new NotLeaderException()));
   }
 

@@ -29,6 +29,11 @@ public interface StateMachine<C> {
     return false;
   }
 
+  /** Only a leader asks, before the command is in the log. */
+  default Urgency urgencyOf(C command) {
+    return Urgency.AT_ONCE;
+  }
+
   /** An operator overrode a member's floor, so entries that were committed before may be gone. */
   void enterEra(long era);
 

@@ -133,6 +133,7 @@ public final class StoreMember implements GroupService.Handler<StoreRequest> {
             around.self().region(),
             state,
             heapBytes,
+            replica::surplusWaitMs,
             () -> witness == null ? heardBacklogMs : witness.backlogMs());
   }
 

@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import latchkey.consensus.Done;
 import latchkey.consensus.StateMachine;
+import latchkey.consensus.Urgency;
 import latchkey.feed.Knowledge;
 import latchkey.feed.Mirror;
 import latchkey.feed.Page;
@@ -268,6 +269,16 @@ public final class StoreState implements StateMachine<StoreCommand> {
     return command instanceof StoreCommand.Mint
         || command instanceof StoreCommand.Redeem
         || command instanceof StoreCommand.Account;
+  }
+
+  /** A settlement may say that an earlier mint has failed, and so must not pass it. */
+  @Override
+  public Urgency urgencyOf(StoreCommand command) {
+    return switch (command) {
+      case StoreCommand.Mint _, StoreCommand.Settle _ -> Urgency.LAST;
+      case StoreCommand.FromServer _, StoreCommand.Account _ -> Urgency.SOON;
+      default -> Urgency.AT_ONCE;
+    };
   }
 
   /** A redemption goes by its token, whichever device has sent it. */

@@ -41,13 +41,20 @@ public final class MintGate {
   private final long room;
   private final String region;
   private final HogsFirst fromOtherRegions;
+  private final LongSupplier surplusWaitMs;
   private final LongSupplier regionBacklogMs;
   private final StallPasses passes = new StallPasses();
   private final Backlog backlog = new Backlog();
   private long nextProbeMs = Long.MIN_VALUE;
 
   public MintGate(
-      Loop loop, String region, StoreState state, long heapBytes, LongSupplier regionBacklogMs) {
+      Loop loop,
+      String region,
+      StoreState state,
+      long heapBytes,
+      LongSupplier surplusWaitMs,
+      LongSupplier regionBacklogMs) {
+    this.surplusWaitMs = surplusWaitMs;
     this.state = state;
     room = heapBytes / HEAP_BYTES_EACH;
     this.loop = loop;
@@ -81,13 +88,13 @@ public final class MintGate {
           0,
           () -> {
             long nowMs = loop.monotonicMs();
-            backlog.note(nowMs - askedAtMs, nowMs);
+            backlog.note(Math.max(nowMs - askedAtMs, surplusWaitMs.getAsLong()), nowMs);
             nextProbeMs = askedAtMs + PROBE_GAP_MS;
           });
     }
   }
 
-  /** Of this member's loop. */
+  /** Of this member's loop, and of the commands for which it has no time. */
   public long backlogMs() {
     return backlog.ms(loop.monotonicMs());
   }

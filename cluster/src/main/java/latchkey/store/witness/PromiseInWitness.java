@@ -52,7 +52,8 @@ public final class PromiseInWitness implements PromiseRecord {
                       take(begun);
                       kept = begun.promise();
                       return kept;
-                    }));
+                    })
+                .exceptionallyCompose(failure -> failedFuture(inOwnWords(failure))));
   }
 
   @Override
@@ -68,9 +69,16 @@ public final class PromiseInWitness implements PromiseRecord {
                 .exceptionallyCompose(failure -> failedFuture(explained(failure))));
   }
 
+  /** The usual ones are about a device. */
+  private static Throwable inOwnWords(Throwable failure) {
+    return Refused.reasonOf(failure) == Refusal.NO_STORE
+        ? new Refused(Refusal.NO_STORE, "its region's first shard does not answer")
+        : failure;
+  }
+
   private Throwable explained(Throwable failure) {
     if (!superseded && Refused.reasonOf(failure) != Refusal.CONFLICT) {
-      return failure;
+      return inOwnWords(failure);
     }
     if (!clashLogged) {
       clashLogged = true;
