@@ -9,8 +9,8 @@ import latchkey.consensus.disk.Snapshots;
 
 /**
  * Takes a snapshot once the log since the last one is as large as that one, so that snapshots cost
- * no more than the log does. JRaft keeps the log back to the snapshot before, for a follower that
- * lags.
+ * no more than the log does. A large one is taken sooner, for a quick restart. JRaft keeps the log
+ * back to the snapshot before, for a follower that lags.
  *
  * <p>Each member lets a different amount gather. Otherwise all three would write at one moment, and
  * every commit would meet two busy disks.
@@ -18,6 +18,9 @@ import latchkey.consensus.disk.Snapshots;
 final class Compaction {
   /** What replaying an entry costs beyond its data, as bytes. It bounds a log of tiny entries. */
   private static final int ENTRY_COST_BYTES = 256;
+
+  /** A log takes several times as long to replay as a snapshot of its size takes to read. */
+  private static final int LARGE_OVER_ITS_LOG = 3;
 
   private static final int PERCENT_MORE_FOR_EACH_PLACE = 13;
 
@@ -43,10 +46,15 @@ final class Compaction {
   }
 
   void startIfDue(Node node) {
-    if (bytesSinceSnapshot.get() >= Math.max(minBytes, snapshots.sizeBytes()) * percent / 100
-        && running.compareAndSet(false, true)) {
+    if (bytesSinceSnapshot.get() >= dueAtBytes() && running.compareAndSet(false, true)) {
       Thread.startVirtualThread(() -> node.snapshot(_ -> running.set(false)));
     }
+  }
+
+  private long dueAtBytes() {
+    long size = snapshots.sizeBytes();
+    long bytes = Math.clamp(size, minBytes, Math.max(2 * minBytes, size / LARGE_OVER_ITS_LOG));
+    return bytes * percent / 100;
   }
 
   void write(Frozen state, SnapshotAdapter.Writer writer, Closure done) {
