@@ -104,7 +104,8 @@ final class PromiseKeeper {
       trouble = null;
       return true;
     }
-    trouble = (failure.getCause() == null ? failure : failure.getCause()).toString();
+    Throwable cause = failure.getCause() == null ? failure : failure.getCause();
+    trouble = cause instanceof Refused ? cause.getMessage() : cause.toString();
     loop.schedule(RETRY_MS, retry);
     return false;
   }
