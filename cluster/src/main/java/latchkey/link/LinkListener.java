@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -27,6 +28,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLHandshakeException;
+import latchkey.linux.Priority;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,12 +37,16 @@ import org.slf4j.LoggerFactory;
 public final class LinkListener implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LinkListener.class);
 
+  /** Of servers' live connections. Two busy servers have ten. */
+  static final int MOST_CARRIED_BY_THE_LOOP = 12;
+
   private record Route(NettyLoop loop, Service service, Predicate<Identity> admits) {}
 
   private final Credentials credentials;
   private final IntSupplier committedLevel;
   private final Map<Lane, Route> routes = new ConcurrentHashMap<>();
   private final ChannelGroup channels = new DefaultChannelGroup(Transport.BACKGROUND, true);
+  private final ChannelGroup carriedByTheLoop = new DefaultChannelGroup(Transport.BACKGROUND);
   private volatile @Nullable Supplier<Tunnel> tunnels;
 
   /** A process that does not support the {@code committedLevel} is turned away, and told why. */
@@ -115,6 +121,31 @@ public final class LinkListener implements AutoCloseable {
     channels.close().awaitUninterruptibly(1000);
   }
 
+  /**
+   * Many servers each send a little at a time, and their reads and writes would be a third of a
+   * leader's work. So a second thread carries all but the first few, whose requests it would only
+   * delay. Call it on the background thread.
+   */
+  private EventLoop carrierOf(Channel channel, Identity caller, Lane lane, NettyLoop loop) {
+    if (lane != Lane.LIVE || caller.kind() != Identity.Kind.SERVER) {
+      return loop.carrier(lane);
+    }
+    if (carriedByTheLoop.size() >= MOST_CARRIED_BY_THE_LOOP) {
+      return SecondCarrier.THREAD;
+    }
+    carriedByTheLoop.add(channel);
+    return loop.carrier(lane);
+  }
+
+  /** It starts when it is first needed. */
+  private static final class SecondCarrier {
+    static final EventLoop THREAD = Transport.newEventLoop("link-live");
+
+    static {
+      THREAD.execute(Priority::runBriefly);
+    }
+  }
+
   /** Once the handshake is done, moves the connection to its lane's thread and welcomes it. */
   private final class Admission extends ChannelInboundHandlerAdapter {
     private final SSLEngine engine;
@@ -152,7 +183,7 @@ public final class LinkListener implements AutoCloseable {
       }
       Transport.move(
           channel,
-          route.loop().carrier(lane),
+          carrierOf(channel, caller, lane, route.loop()),
           () -> {
             if (!channel.isActive()) {
               return; // It closed on the way, and its handlers are gone.

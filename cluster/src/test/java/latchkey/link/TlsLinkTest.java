@@ -17,7 +17,9 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -103,6 +105,30 @@ class TlsLinkTest {
 
     for (int i = 0; i < requests.size(); i++) {
       assertThat(replies.get(i).get()).isEqualTo(requests.get(i));
+    }
+  }
+
+  @Test
+  void theCallsOfManyServersAreEachServedInOrderAndOnTheLoop() throws Exception {
+    var served = new HashMap<Byte, Integer>();
+    service =
+        (_, request) ->
+            completedFuture(
+                bytes(
+                    served.merge(request[0], 1, Integer::sum)
+                        + " "
+                        + storeLoop.eventLoop().inEventLoop()));
+    var replies = new ArrayList<CompletableFuture<byte[]>>();
+
+    for (byte server = 0; server < 2 * LinkListener.MOST_CARRIED_BY_THE_LOOP; server++) {
+      var link = link(credentials(SERVER), address);
+      for (int call = 0; call < 50; call++) {
+        replies.add(link.call(STORE.id(), Lane.LIVE, new byte[] {server}, PATIENT_MS));
+      }
+    }
+
+    for (int at = 0; at < replies.size(); at++) {
+      assertThat(text(replies.get(at).get())).isEqualTo((at % 50 + 1) + " true");
     }
   }
 
