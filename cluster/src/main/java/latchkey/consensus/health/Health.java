@@ -197,6 +197,18 @@ public final class Health {
         });
   }
 
+  /** For {@link Overwork}, on the loop. A member that has lately handed over is passed over. */
+  public void offerTheLead(String peer, String because) {
+    long term = member.leadingTerm();
+    Report report = reports.get(peer);
+    if (term > resignedTerm
+        && report != null
+        && isSound(report.condition())
+        && report.condition().rested()) {
+      resign(term, peer, because);
+    }
+  }
+
   /** The other follower may find the leader gone a moment later. */
   private void compareDoubts(int times) {
     askedAtMs = NEVER;

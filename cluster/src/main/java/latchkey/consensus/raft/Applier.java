@@ -20,6 +20,8 @@ import latchkey.consensus.Position;
 import latchkey.consensus.ReplicatedLog.Listener;
 import latchkey.consensus.disk.Snapshot;
 import latchkey.consensus.floor.Floor;
+import latchkey.consensus.health.LoopShare;
+import latchkey.linux.ThreadClock;
 import latchkey.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +42,8 @@ final class Applier extends StateMachineAdapter {
   private final Resignation resignation;
   private final long restMs;
   private final Semaphore room = new Semaphore(MAX_EVENTS_QUEUED);
+  private final LoopShare share = new LoopShare(System.nanoTime());
+  private final ThreadClock loopsClock = new ThreadClock();
   private volatile @Nullable Listener listener;
   private volatile LongConsumer onMajorityLost = _ -> {};
   private volatile Position reached = Position.START;
@@ -88,6 +92,10 @@ final class Applier extends StateMachineAdapter {
     return leader;
   }
 
+  LoopShare.Reading share() {
+    return share.read(System.nanoTime());
+  }
+
   long nowMs() {
     Listener driven = listener;
     return driven == null ? 0 : driven.nowMs();
@@ -125,10 +133,12 @@ final class Applier extends StateMachineAdapter {
         byte[] data = LogAdapter.bytes(entries.getData());
         reached = position;
         compaction.count(data.length);
+        long handedAtNs = System.nanoTime();
         pass(
             driven -> {
               driven.apply(position, data);
               floor.applied(position);
+              share.applied(handedAtNs, System.nanoTime(), loopsClock.nanos());
             });
       }
     }

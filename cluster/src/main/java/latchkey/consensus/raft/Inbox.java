@@ -18,6 +18,7 @@ import latchkey.consensus.floor.Answer;
 import latchkey.consensus.floor.Floor;
 import latchkey.consensus.health.Condition;
 import latchkey.consensus.health.Health;
+import latchkey.consensus.health.LoopShare;
 import latchkey.consensus.health.Precedence;
 import latchkey.link.Identity;
 import latchkey.link.LinkException;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class Inbox implements Service {
   static final Codec<Answer> ANSWERS = Codec.of(Answer.class);
   static final Codec<Condition> CONDITIONS = Codec.of(Condition.class);
+  static final Codec<LoopShare.Reading> SHARES = Codec.of(LoopShare.Reading.class);
   static final int LEVEL_OF_A_WHOLE_CONDITION = 3;
 
   private final Floor floor;
@@ -66,6 +68,8 @@ final class Inbox implements Service {
           completedFuture(ANSWERS.encode(floor.answer(), Codec.levelOf(request)));
       case Rpc.HealthQuestion _ ->
           completedFuture(CONDITIONS.encode(health.condition(), Codec.levelOf(request)));
+      case Rpc.ShareQuestion _ ->
+          completedFuture(SHARES.encode(applier.share(), Codec.levelOf(request)));
       case Rpc.SnapshotPiece piece -> snapshots.read(piece);
       case Rpc.Raft raft -> answer(caller, raft.message());
     };

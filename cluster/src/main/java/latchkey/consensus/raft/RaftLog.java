@@ -28,6 +28,8 @@ import latchkey.consensus.floor.FloorOverride;
 import latchkey.consensus.floor.Peers;
 import latchkey.consensus.health.Condition;
 import latchkey.consensus.health.Health;
+import latchkey.consensus.health.LoopShare;
+import latchkey.consensus.health.Overwork;
 import latchkey.consensus.health.Precedence;
 import latchkey.link.AddressBook;
 import latchkey.link.Credentials;
@@ -188,6 +190,7 @@ public final class RaftLog implements ReplicatedLog, Closeable {
   public void start(Listener listener) {
     applier.drive(listener);
     health.start();
+    new Overwork(peers.ids(), healthLoop, new Worked()).start();
     floor.find().thenRunAsync(this::join, Thread.ofPlatform().daemon().name("raft-start")::start);
     // Followers otherwise never talk, and an election would have to wait for their handshake.
     raftLoop.execute(() -> peers.ids().forEach(this::ask));
@@ -331,6 +334,29 @@ public final class RaftLog implements ReplicatedLog, Closeable {
     byte[] question = Rpc.CODEC.encode(new Rpc.FloorQuestion(), Level.FIRST);
     return link.call(peer, lane, question, timeoutMs)
         .thenApply(answer -> Inbox.ANSWERS.decode(answer, Level.FIRST));
+  }
+
+  private final class Worked implements Overwork.Member {
+    @Override
+    public LoopShare.Reading own() {
+      return applier.share();
+    }
+
+    @Override
+    public CompletableFuture<LoopShare.Reading> ask(String peer, long timeoutMs) {
+      int level = Level.of(Rpc.ShareQuestion.class);
+      if (link.levelOf(peer) < level || !self.equals(applier.leader())) {
+        return CompletableFuture.failedFuture(new UnsupportedOperationException());
+      }
+      byte[] question = Rpc.CODEC.encode(new Rpc.ShareQuestion(), level);
+      return link.call(peer, Lane.CONSENSUS, question, timeoutMs)
+          .thenApply(answer -> Inbox.SHARES.decode(answer, level));
+    }
+
+    @Override
+    public void offerTheLead(String peer, String because) {
+      health.offerTheLead(peer, because);
+    }
   }
 
   /**

@@ -64,6 +64,10 @@ sealed interface Rpc {
   @Since(2)
   record HealthQuestion() implements Rpc {}
 
+  /** Answered with the member's {@link latchkey.consensus.health.LoopShare.Reading}. */
+  @Since(7)
+  record ShareQuestion() implements Rpc {}
+
   static Position candidateLog(RequestVoteRequest request) {
     return new Position(request.getLastLogTerm(), request.getLastLogIndex());
   }
